@@ -21,6 +21,7 @@ var layers = [][]string{
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},
 	{"internal/counting"},
 	{"internal/store"},
+	{"internal/query"},
 	{"internal/retention"},
 	{"internal/mesh"},
 	{"internal/publish"},

@@ -20,6 +20,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -64,7 +65,7 @@ type keeper struct {
 func newKeeper(s *store.Store) *keeper {
 	step := max(time.Second, (time.Duration(kept()) * traffic.ClaimGap / time.Duration(*steps)).Round(time.Second))
 	policy := identity.Policy{Retention: identity.Retention{Claims: uint64(kept()), Step: step, KeepCount: uint32(*keepCount)}, Issued: 1}
-	return &keeper{store: s, collector: retention.NewCollector(s, func() identity.Policy { return policy }, slog.New(slog.DiscardHandler)), policy: policy}
+	return &keeper{store: s, collector: retention.NewCollector(s, query.New(s), func() identity.Policy { return policy }, slog.New(slog.DiscardHandler)), policy: policy}
 }
 
 // pace takes as many of some blocks as come while a collection runs, and returns the rest. It starts one if that is due.
@@ -159,11 +160,11 @@ func probeKept(l *lab, a *author, last bool) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
-	n, held := a.ledger.claims(), 0
+	queries, n, held := query.New(s), a.ledger.claims(), 0
 	for range *samples {
 		sample := rand.IntN(n)
-		got, err := s.Claim(*a.ledger.id(sample))
-		if errors.Is(err, store.ErrNotFound) && sample < n-kept() {
+		got, err := queries.Claim(*a.ledger.id(sample))
+		if errors.Is(err, query.ErrNotFound) && sample < n-kept() {
 			continue
 		}
 		if want := a.Count(sample); err != nil || got.Count != want {

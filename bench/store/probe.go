@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
@@ -20,9 +21,10 @@ const pageLimit = 100
 // probe times a store's reads and checks their answers.
 type probe struct {
 	*author
-	lab   *lab
-	store *store.Store
-	want  *traffic.Sample
+	lab     *lab
+	store   *store.Store
+	queries *query.Queries
+	want    *traffic.Sample
 }
 
 // runProbes restarts the killed store with a cold cache, and reads it.
@@ -36,6 +38,7 @@ func runProbes(l *lab, a *author) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.store.Close()) }()
+	p.queries = query.New(p.store)
 	fmt.Printf("  %-22s cold %.2f s\n", "restart after kill", time.Since(began).Seconds())
 
 	return errors.Join(
@@ -72,7 +75,7 @@ func (p *probe) time(name string, n int, call func(i int) error) error {
 }
 
 func (p *probe) count(i int) error {
-	got, err := p.store.Claim(*p.ledger.id(p.want.Claims[i]))
+	got, err := p.queries.Claim(*p.ledger.id(p.want.Claims[i]))
 	if err == nil && got.Count != p.want.Counts[i] {
 		return fmt.Errorf("%v counts %d, not %d", got.ID, got.Count, p.want.Counts[i])
 	}
@@ -81,7 +84,7 @@ func (p *probe) count(i int) error {
 
 func (p *probe) firstPage(i int) error {
 	subject := p.want.Subjects[i]
-	page, _, err := p.store.Findings(context.Background(), store.FindingQuery{Subject: subject, Limit: pageLimit})
+	page, _, err := p.queries.Findings(context.Background(), query.FindingQuery{Subject: subject, Limit: pageLimit})
 	if want := min(pageLimit, len(p.want.Findings[subject])); err == nil && len(page) != want {
 		return fmt.Errorf("%s has %d findings on its first page, not %d", subject, len(page), want)
 	}
@@ -90,12 +93,12 @@ func (p *probe) firstPage(i int) error {
 
 // timeMinCount says how long the page is too, since a small store may not fill it.
 func (p *probe) timeMinCount(least int) error {
-	var page []store.Finding
+	var page []query.Finding
 	err := p.time(fmt.Sprint("min_count=", least), 1, func(int) (err error) {
-		page, _, err = p.store.Findings(context.Background(), store.FindingQuery{MinCount: least, Limit: pageLimit})
+		page, _, err = p.queries.Findings(context.Background(), query.FindingQuery{MinCount: least, Limit: pageLimit})
 		return err
 	})
-	if slices.ContainsFunc(page, func(f store.Finding) bool { return f.Count < least }) {
+	if slices.ContainsFunc(page, func(f query.Finding) bool { return f.Count < least }) {
 		return fmt.Errorf("a finding counts less than %d", least)
 	}
 	if err == nil && len(page) < pageLimit {
@@ -108,13 +111,13 @@ func (p *probe) timeMinCount(least int) error {
 // and requires that a list by min_count leaves none of them out.
 func (p *probe) checkFindings() error {
 	const least = 10
-	listed, err := p.allFindings(store.FindingQuery{MinCount: least})
+	listed, err := p.allFindings(query.FindingQuery{MinCount: least})
 	if err != nil {
 		return err
 	}
 	checked := 0
 	for subject, want := range p.want.Findings {
-		got, err := p.allFindings(store.FindingQuery{Subject: subject})
+		got, err := p.allFindings(query.FindingQuery{Subject: subject})
 		if err != nil {
 			return err
 		}
@@ -132,10 +135,10 @@ func (p *probe) checkFindings() error {
 	return nil
 }
 
-func (p *probe) allFindings(q store.FindingQuery) (map[string]map[string]traffic.Tally, error) {
+func (p *probe) allFindings(q query.FindingQuery) (map[string]map[string]traffic.Tally, error) {
 	all := map[string]map[string]traffic.Tally{}
 	for {
-		page, next, err := p.store.Findings(context.Background(), q)
+		page, next, err := p.queries.Findings(context.Background(), q)
 		for _, f := range page {
 			if all[f.Subject] == nil {
 				all[f.Subject] = map[string]traffic.Tally{}

@@ -5,7 +5,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 type agentsParams struct {
@@ -33,7 +33,7 @@ func (s *server) routeAgents() {
 // listAgents ends with the agents that have published nothing.
 func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error) {
 	view := s.Registry.View()
-	stats, err := s.Store.Agents()
+	stats, err := s.Queries.Agents()
 	if err != nil {
 		return client.Agents{}, err
 	}
@@ -43,14 +43,14 @@ func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error
 	}
 	for _, a := range view.Agents() {
 		if !busy[a.Name] {
-			stats = append(stats, store.AgentStats{Origin: a.Name})
+			stats = append(stats, query.AgentStats{Origin: a.Name})
 		}
 	}
-	list := client.Agents{RecentSeconds: int(s.Store.RecentSpan().Seconds())}
+	list := client.Agents{RecentSeconds: int(s.Queries.RecentSpan().Seconds())}
 	if list.More = params.Limit > 0 && len(stats) > params.Limit; list.More {
 		stats = stats[:params.Limit]
 	}
-	list.Agents = mapped(stats, func(a store.AgentStats) client.AgentUsage {
+	list.Agents = mapped(stats, func(a query.AgentStats) client.AgentUsage {
 		enrolled, _ := view.Agent(a.Origin)
 		return client.AgentUsage{
 			Name: a.Origin, Node: enrolled.Node, Revoked: enrolled.Revoked, ReadOnly: enrolled.ReadOnly,
@@ -81,7 +81,7 @@ func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ 
 		return none, notEnrolled("agent", params.Agent)
 	}
 	span := identity.Void{Since: since, Until: until - 1} // a void's record includes its end
-	misdated, err := s.Store.Misdated(c, params.Agent, s.Node, span)
+	misdated, err := s.Queries.Misdated(c, params.Agent, s.Node, span)
 	if err != nil {
 		return none, err
 	}
@@ -116,8 +116,8 @@ func (s *server) previewRevoke(c *call, params *revokeParams) (none client.Falls
 }
 
 func (s *server) preview(c *call, after *identity.View) (client.Falls, error) {
-	found, err := s.Store.Preview(c, after, client.MaxLimit)
-	falls := mapped(found.Findings, func(f store.Fall) client.Fall {
+	found, err := s.Queries.Preview(c, after, client.MaxLimit)
+	falls := mapped(found.Findings, func(f query.Fall) client.Fall {
 		return client.Fall{Finding: findingOf(f.Finding), CountAfter: f.CountAfter}
 	})
 	return client.Falls{Claims: found.Claims, Total: found.Total, Findings: falls, Raised: found.Raised, View: c.view()}, err

@@ -113,7 +113,7 @@ func (s *server) writeResults(c *call, batch []*publish.Outcome) error {
 	for i, p := range batch {
 		ids[i] = p.ID
 	}
-	read := s.Store.ReaderOf(ids)
+	read := s.Queries.ReaderOf(ids)
 	if !c.started {
 		c.start(http.StatusOK, jsonType)
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query/watch"
 )
 
 // sink is a connection that costs nothing, so that the benchmarks time the handler and the store alone.
@@ -52,13 +52,13 @@ func BenchmarkHandlers(b *testing.B) {
 }
 
 func BenchmarkFeedEvent(b *testing.B) {
-	event := store.FeedEvent{Count: 3}
+	event := watch.FeedEvent{Count: 3}
 	var out bytes.Buffer
 	b.Run("by-hand", func(b *testing.B) {
 		var box outbox
 		for b.Loop() {
 			box.empty()
-			must(0, encodeFeedEvents(&box, []store.FeedEvent{event}, nil))
+			must(0, encodeFeedEvents(&box, []watch.FeedEvent{event}, nil))
 		}
 	})
 	b.Run("by-reflection", func(b *testing.B) {

@@ -6,7 +6,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 type idParams struct {
@@ -53,20 +53,20 @@ func (s *server) routeClaims() {
 }
 
 // lookUp returns the claim, accepted or pending, that a parameter names.
-func (s *server) lookUp(field, text string) (store.Resolved, error) {
+func (s *server) lookUp(field, text string) (query.Resolved, error) {
 	id, err := parseID(field, text)
 	if err != nil {
-		return store.Resolved{}, err
+		return query.Resolved{}, err
 	}
-	held, err := s.Store.Claim(id)
-	if errors.Is(err, store.ErrNotFound) {
+	held, err := s.Queries.Claim(id)
+	if errors.Is(err, query.ErrNotFound) {
 		return held, s.notHeld(field, id)
 	}
 	return held, err
 }
 
 // lookUpAccepted is lookUp for the calls that need a claim's ancestors.
-func (s *server) lookUpAccepted(field, text string) (store.Resolved, error) {
+func (s *server) lookUpAccepted(field, text string) (query.Resolved, error) {
 	held, err := s.lookUp(field, text)
 	if err == nil && held.Pending {
 		r := refuseField(client.ProblemPending, field, "the claim is pending: it waits for the ids in missing, and has no count yet")
@@ -77,7 +77,7 @@ func (s *server) lookUpAccepted(field, text string) (store.Resolved, error) {
 }
 
 func (s *server) getClaim(c *call, params *idParams) error {
-	held, err := lookupOnDisk(s, func(*call, *idParams) (store.Resolved, error) { return s.lookUp("id", params.ID) })(c, params)
+	held, err := lookupOnDisk(s, func(*call, *idParams) (query.Resolved, error) { return s.lookUp("id", params.ID) })(c, params)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *server) getRoots(c *call, params *idParams) (client.Roots, error) {
 	if err != nil {
 		return client.Roots{}, err
 	}
-	roots, err := s.Store.Roots(c, held.ID)
+	roots, err := s.Queries.Roots(c, held.ID)
 	return client.Roots{Count: roots.Count, Standing: roots.Standing, Roots: roots.Roots, Witnesses: mapped(roots.Witnesses, witnessOf)}, goneSince(err)
 }
 
@@ -113,7 +113,7 @@ func (s *server) compare(c *call, params *compareParams) (client.Comparison, err
 	if err != nil {
 		return client.Comparison{}, err
 	}
-	found, err := s.Store.Compare(c, a.ID, b.ID)
+	found, err := s.Queries.Compare(c, a.ID, b.ID)
 	comparison := client.Comparison{
 		Shared: found.Shared, OnlyA: found.OnlyA, OnlyB: found.OnlyB, NewOrigins: found.NewOrigins,
 		Relation: client.Relation(found.Relation()), Copied: found.Copied,
@@ -124,8 +124,8 @@ func (s *server) compare(c *call, params *compareParams) (client.Comparison, err
 	return comparison, goneSince(err)
 }
 
-func (p *claimsParams) query() (q store.ClaimQuery, err error) {
-	q = store.ClaimQuery{Agent: p.Agent, Pending: p.Status == string(client.Pending), Limit: p.Limit, After: p.After}
+func (p *claimsParams) query() (q query.ClaimQuery, err error) {
+	q = query.ClaimQuery{Agent: p.Agent, Pending: p.Status == string(client.Pending), Limit: p.Limit, After: p.After}
 	if p.Finding != "" {
 		finding, err := parseFindingID("finding", p.Finding)
 		if err != nil {
@@ -141,12 +141,12 @@ func (p *claimsParams) query() (q store.ClaimQuery, err error) {
 }
 
 func (s *server) listClaims(c *call, params *claimsParams) (client.ClaimPage, error) {
-	query, err := params.query()
+	q, err := params.query()
 	if err != nil {
 		return client.ClaimPage{}, err
 	}
-	held, next, err := s.Store.Claims(c, query)
-	return client.ClaimPage{Claims: mapped(held, func(r store.Resolved) client.Claim { return claimOf(&r) }), Next: next}, err
+	held, next, err := s.Queries.Claims(c, q)
+	return client.ClaimPage{Claims: mapped(held, func(r query.Resolved) client.Claim { return claimOf(&r) }), Next: next}, err
 }
 
 func (s *server) listIDs(_ *call, params *idsParams) (page client.IDPage, err error) {

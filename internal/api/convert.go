@@ -6,11 +6,11 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // claimOf is a held claim as the API shows it.
-func claimOf(r *store.Resolved) client.Claim {
+func claimOf(r *query.Resolved) client.Claim {
 	c := client.Claim{
 		ID: r.ID.String(), Status: client.Accepted, Kind: client.Kind(r.Kind.String()),
 		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
@@ -53,7 +53,7 @@ func blockOf(id claim.ID, b *claim.Block) client.Block {
 	return client.Block{ID: id.String(), Payload: b.Payload, Signature: b.Signature[:]}
 }
 
-func findingOf(f store.Finding) client.Finding {
+func findingOf(f query.Finding) client.Finding {
 	shown := client.Finding{
 		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
 		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Withheld: f.Withheld,
@@ -69,7 +69,7 @@ func findingOf(f store.Finding) client.Finding {
 }
 
 // versionOf must be called after the read, so that its horizon accounts for all that the read missed.
-func (s *server) versionOf(v store.Version) client.Version {
+func (s *server) versionOf(v query.Version) client.Version {
 	shown := client.Version{Steps: v.Steps, Records: int(v.Records)}
 	if v.Steps > 0 {
 		shown.Earliest, shown.Latest = timeOf(v.Earliest), timeOf(v.Latest)
@@ -89,7 +89,7 @@ func (s *server) versionOf(v store.Version) client.Version {
 	return shown
 }
 
-func witnessOf(w store.Witness) client.Witness {
+func witnessOf(w query.Witness) client.Witness {
 	return client.Witness{Origin: w.Origin, ID: w.ID.String()}
 }
 

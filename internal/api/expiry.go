@@ -9,8 +9,8 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
-	"tallowreach.example/echomem/internal/store"
 )
 
 // horizonOf returns a horizon as replies give it.
@@ -45,7 +45,7 @@ func (s *server) notHeld(field string, id claim.ID) error {
 
 // goneSince takes the error of a read of claims that the same call has just found accepted.
 func goneSince(err error) error {
-	if errors.Is(err, store.ErrNotFound) {
+	if errors.Is(err, query.ErrNotFound) {
 		return refuse(client.ProblemExpired, "the claim has just expired")
 	}
 	return err

@@ -3,11 +3,12 @@ package api
 import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/query/explain"
 )
 
 // maxTestimonyBytes bounds the claims that one explanation quotes. Past it, it says that there is more.
-const maxTestimonyBytes = store.MostQuoted
+const maxTestimonyBytes = explain.MostQuoted
 
 type explainParams struct {
 	ID    string `path:"id"`
@@ -24,7 +25,7 @@ func (s *server) explainFinding(c *call, params *explainParams) (client.Explanat
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	found, err := s.Store.ExplainFinding(c, id, params.Limit)
+	found, err := explain.Finding(c, s.Queries, id, params.Limit)
 	if err != nil {
 		return client.Explanation{}, err
 	}
@@ -36,7 +37,7 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 	if err != nil {
 		return client.Explanation{}, err
 	}
-	found, err := s.Store.ExplainClaim(c, held.ID, params.Limit)
+	found, err := explain.Claim(c, s.Queries, held.ID, params.Limit)
 	if err != nil {
 		return client.Explanation{}, goneSince(err)
 	}
@@ -46,7 +47,7 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 }
 
 // explain adds to the store's explanation what its retractions say.
-func (s *server) explain(c *call, found *store.Explanation) (client.Explanation, error) {
+func (s *server) explain(c *call, found *explain.Explanation) (client.Explanation, error) {
 	e := client.Explanation{
 		Finding: findingOf(found.Finding), Count: len(found.Witnesses), Standing: found.Standing, OwnEvidence: found.OwnEvidence,
 		SharedEvidence: mapped(found.Shared, sharedOf), Changed: mapped(found.Changed, changedOf),
@@ -63,7 +64,7 @@ func (s *server) explain(c *call, found *store.Explanation) (client.Explanation,
 			shown.By = u.By.String()
 		}
 		if shown.Reason == client.Retracted && quoted <= maxTestimonyBytes {
-			retraction, err := s.Store.Claim(u.By)
+			retraction, err := s.Queries.Claim(u.By)
 			if err != nil {
 				return e, err
 			}
@@ -75,7 +76,7 @@ func (s *server) explain(c *call, found *store.Explanation) (client.Explanation,
 	return e, nil
 }
 
-func testimonyOf(held *store.Resolved) client.Testimony {
+func testimonyOf(held *query.Resolved) client.Testimony {
 	c := claimOf(held)
 	return client.Testimony{
 		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
@@ -84,11 +85,11 @@ func testimonyOf(held *store.Resolved) client.Testimony {
 	}
 }
 
-func sharedOf(shared store.SharedEvidence) client.SharedEvidence {
+func sharedOf(shared query.SharedEvidence) client.SharedEvidence {
 	return client.SharedEvidence{Evidence: evidenceOf(shared.Evidence), Origins: shared.Origins, Withheld: shared.Withheld}
 }
 
-func changedOf(c store.Changed) client.ChangedVerdict {
+func changedOf(c explain.Changed) client.ChangedVerdict {
 	return client.ChangedVerdict{
 		Witness: client.Witness{Origin: c.Origin, ID: c.ID.String()}, At: timeOf(c.At), Finding: c.Finding.String(), Verdict: c.Verdict,
 	}

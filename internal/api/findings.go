@@ -6,7 +6,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 type findingsParams struct {
@@ -51,9 +51,9 @@ func refuseBlank(field, text string) error {
 	return nil
 }
 
-func (p *findingsParams) query() (store.FindingQuery, error) {
+func (p *findingsParams) query() (query.FindingQuery, error) {
 	since, err := parseLowerBound("since", p.Since)
-	return store.FindingQuery{
+	return query.FindingQuery{
 		Search: strings.TrimSpace(p.Search), Subject: p.Subject, Prefix: p.Prefix, Verdict: p.Verdict,
 		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, Since: since, ByCount: p.Sort == "count",
 		Open: p.Open, Limit: p.Limit, After: p.After,
@@ -65,8 +65,8 @@ func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidenceP
 	if err != nil {
 		return client.EvidencePage{}, err
 	}
-	given, next, err := s.Store.Evidence(c, id, store.EvidenceQuery{Like: params.Like, Limit: params.Limit, After: params.After})
-	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e store.GivenEvidence) client.GivenEvidence {
+	given, next, err := s.Queries.Evidence(c, id, query.EvidenceQuery{Like: params.Like, Limit: params.Limit, After: params.After})
+	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e query.GivenEvidence) client.GivenEvidence {
 		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence), Claim: e.Claim.String(), Origin: e.Origin, Withheld: e.Withheld}
 	})}, err
 }
@@ -81,11 +81,11 @@ func (s *server) listFindingsInTurn(c *call, params *findingsParams) (client.Fin
 }
 
 func (s *server) listFindings(c *call, params *findingsParams) (client.FindingPage, error) {
-	query, err := params.query()
+	q, err := params.query()
 	if err != nil {
 		return client.FindingPage{}, err
 	}
-	findings, next, err := s.Store.Findings(c, query)
+	findings, next, err := s.Queries.Findings(c, q)
 	return client.FindingPage{Findings: mapped(findings, findingOf), Next: next, View: c.view()}, err
 }
 
@@ -95,9 +95,9 @@ func (s *server) getFinding(c *call, params *findingParams) (client.FindingDetai
 		return client.FindingDetail{}, err
 	}
 	if !params.Witnesses {
-		finding, version, err := s.Store.FindingNumbers(id)
+		finding, version, err := s.Queries.FindingNumbers(id)
 		return client.FindingDetail{Finding: findingOf(finding), Version: s.versionOf(version), View: c.view()}, err
 	}
-	finding, witnesses, version, err := s.Store.VersionedFinding(id)
+	finding, witnesses, version, err := s.Queries.VersionedFinding(id)
 	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), Version: s.versionOf(version), View: c.view()}, err
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 const (
@@ -25,14 +25,14 @@ func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
 	if err != nil {
 		return client.Lineage{}, err
 	}
-	lineage, err := foldLineage(c, s.Store.Claim, tip.ID)
+	lineage, err := foldLineage(c, s.Queries.Claim, tip.ID)
 	if err != nil {
 		return lineage, goneSince(err)
 	}
 	lineage.View = c.view()
 	ctx, cancel := context.WithTimeout(c, rootsDeadline)
 	defer cancel()
-	roots, err := s.Store.Roots(ctx, tip.ID)
+	roots, err := s.Queries.Roots(ctx, tip.ID)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return lineage, nil
 	}
@@ -44,7 +44,7 @@ func (s *server) getLineage(c *call, params *idParams) (client.Lineage, error) {
 }
 
 // witnessesBeyond returns the observations of some origins that no drawn node shows.
-func (s *server) witnessesBeyond(witnesses []store.Witness, drawn []client.LineageNode) ([]client.LineageNode, error) {
+func (s *server) witnessesBeyond(witnesses []query.Witness, drawn []client.LineageNode) ([]client.LineageNode, error) {
 	shown := make(map[string]bool)
 	for _, n := range drawn {
 		shown[n.Agent] = shown[n.Agent] || n.Kind == client.Observe && !n.Revoked
@@ -54,7 +54,7 @@ func (s *server) witnessesBeyond(witnesses []store.Witness, drawn []client.Linea
 		if shown[w.Origin] || len(beyond) == maxBeyond {
 			continue
 		}
-		observation, err := s.Store.Claim(w.ID)
+		observation, err := s.Queries.Claim(w.ID)
 		if err != nil {
 			return nil, err
 		}

@@ -10,7 +10,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // A lineage is cut at whichever of these it meets first.
@@ -44,13 +44,13 @@ type lineageFold struct {
 	above   map[claim.ID]map[int]paths // for each queued claim, the drawn nodes that rest on it
 	steps   int                        // foldable derivations drawn
 
-	read         func(claim.ID) (store.Resolved, error)
-	last         store.Resolved // in a chain, each claim is wanted twice in a row
+	read         func(claim.ID) (query.Resolved, error)
+	last         query.Resolved // in a chain, each claim is wanted twice in a row
 	reads, bytes int
 }
 
 // foldLineage returns the lineage of an accepted claim, without Beyond and View.
-func foldLineage(ctx context.Context, read func(claim.ID) (store.Resolved, error), tip claim.ID) (client.Lineage, error) {
+func foldLineage(ctx context.Context, read func(claim.ID) (query.Resolved, error), tip claim.ID) (client.Lineage, error) {
 	f := lineageFold{read: read, queue: []claim.ID{tip}, above: make(map[claim.ID]map[int]paths)}
 	for len(f.queue) > 0 && f.reads < maxLineageReads && f.bytes < maxLineageBytes {
 		if err := ctx.Err(); err != nil {
@@ -102,7 +102,7 @@ func (f *lineageFold) visit(id claim.ID) error {
 	return nil
 }
 
-func (f *lineageFold) draw(c *store.Resolved, above map[int]paths) {
+func (f *lineageFold) draw(c *query.Resolved, above map[int]paths) {
 	drawn := lineageNodeOf(c)
 	f.lineage.Nodes = append(f.lineage.Nodes, drawn)
 	for _, node := range slices.Sorted(maps.Keys(above)) {
@@ -139,7 +139,7 @@ func (f *lineageFold) link(source claim.ID, node int, p paths) {
 	f.above[source][node] = f.above[source][node].beside(p)
 }
 
-func (f *lineageFold) claim(id claim.ID) (_ store.Resolved, err error) {
+func (f *lineageFold) claim(id claim.ID) (_ query.Resolved, err error) {
 	if f.last.ID != id {
 		f.last, err = f.read(id)
 		f.reads++
@@ -156,7 +156,7 @@ func only[K comparable, V any](m map[K]V) (key K, value V) {
 }
 
 // lineageNodeOf copies the text, which would otherwise keep the claim's whole block alive.
-func lineageNodeOf(c *store.Resolved) client.LineageNode {
+func lineageNodeOf(c *query.Resolved) client.LineageNode {
 	return client.LineageNode{
 		ID: c.ID.String(), Kind: client.Kind(c.Kind.String()), Agent: c.Agent, At: timeOf(c.At),
 		Subject: strings.Clone(c.Subject), Summary: cmp.Or(strings.Clone(c.Verdict), fmt.Sprintf("%.200s", c.Body)), Count: c.Count,

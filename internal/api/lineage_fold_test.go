@@ -11,20 +11,20 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // ancestry is a set of claims, resolved as far as folding needs.
 type ancestry struct {
-	claims map[claim.ID]store.Resolved
+	claims map[claim.ID]query.Resolved
 	reads  int
 }
 
-func newAncestry() *ancestry { return &ancestry{claims: make(map[claim.ID]store.Resolved)} }
+func newAncestry() *ancestry { return &ancestry{claims: make(map[claim.ID]query.Resolved)} }
 
 func (a *ancestry) add(kind claim.Kind, parents ...claim.ID) claim.ID {
 	id := claim.MakeID(uint64(1+len(a.claims)), [32]byte{})
-	c := store.Resolved{ID: id, Kind: kind, Parents: parents, Source: id}
+	c := query.Resolved{ID: id, Kind: kind, Parents: parents, Source: id}
 	if kind == claim.Relay {
 		c.Source, c.Hops = a.claims[parents[0]].Source, a.claims[parents[0]].Hops+1
 	}
@@ -39,7 +39,7 @@ func (a *ancestry) chain(id claim.ID, length int, kinds ...claim.Kind) claim.ID 
 	return id
 }
 
-func (a *ancestry) read(id claim.ID) (store.Resolved, error) {
+func (a *ancestry) read(id claim.ID) (query.Resolved, error) {
 	a.reads++
 	return a.claims[id], nil
 }

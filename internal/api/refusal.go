@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -49,10 +50,10 @@ var causes = []struct {
 	{store.ErrFull, client.ProblemDiskFull, "", "this node's disk is full; " + store.FullRemedy},
 	{store.ErrPoolFull, client.ProblemPoolFull, "parents", "some are missing, and the pending pool has no room for this claim"},
 	{store.ErrMissingParents, client.ProblemMissingParents, "parents", "this node has not accepted the ids in missing"},
-	{store.ErrNotFound, client.ProblemNotFound, "id", "this node holds nothing with that id"},
-	{store.ErrPending, client.ProblemPending, "id", "the claim is pending, so it has no count yet"},
-	{store.ErrBadCursor, client.ProblemInvalid, "after", "is not the next of an earlier page of this query"},
-	{store.ErrGone, client.ProblemHistoryGone, lastEventID, "is from a history that this store no longer has; start afresh"},
+	{query.ErrNotFound, client.ProblemNotFound, "id", "this node holds nothing with that id"},
+	{query.ErrPending, client.ProblemPending, "id", "the claim is pending, so it has no count yet"},
+	{query.ErrBadCursor, client.ProblemInvalid, "after", "is not the next of an earlier page of this query"},
+	{query.ErrGone, client.ProblemHistoryGone, lastEventID, "is from a history that this store no longer has; start afresh"},
 	{store.ErrBadSignature, client.ProblemInvalid, "signature", "does not match the payload and its signer's key"},
 	{store.ErrOtherLab, client.ProblemInvalid, "payload", "was signed in another lab"},
 	{store.ErrUnknownEnrolment, client.ProblemInvalid, "payload", "names an enrolment that this node does not hold"},

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 type standingParams struct {
@@ -20,21 +20,21 @@ type standingParams struct {
 }
 
 func (s *server) listStanding(c *call, params *standingParams) (page client.StandingPage, err error) {
-	query := store.StoodQuery{
-		Threshold: store.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, Open: params.Open},
+	q := query.StoodQuery{
+		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, Open: params.Open},
 		Verdict:   params.Verdict, Prefix: params.Prefix, Limit: params.Limit, After: params.After,
 	}
-	if query.Open {
-		query.MinCount = max(query.MinCount, 1)
+	if q.Open {
+		q.MinCount = max(q.MinCount, 1)
 	}
-	if query.At, err = client.ParseTime(params.AsOf); err != nil {
+	if q.At, err = client.ParseTime(params.AsOf); err != nil {
 		return page, invalid("as_of", "%v", err)
 	}
 	if err := cmp.Or(refuseBlank("verdict", params.Verdict), refuseBlank("prefix", params.Prefix)); err != nil {
 		return page, err
 	}
-	stood, next, err := s.Store.Stood(c, query)
-	return client.StandingPage{Next: next, Findings: mapped(stood, func(f store.Stood) client.PastFinding {
+	stood, next, err := s.Queries.Stood(c, q)
+	return client.StandingPage{Next: next, Findings: mapped(stood, func(f query.Stood) client.PastFinding {
 		return client.PastFinding{Finding: findingOf(f.Finding), Version: s.versionOf(f.Version)}
 	})}, err
 }

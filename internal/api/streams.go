@@ -12,7 +12,8 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/pause"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/query/watch"
 )
 
 const (
@@ -62,15 +63,15 @@ func (s *server) routeStreams() {
 }
 
 func (s *server) feed(c *call, params *feedParams) error {
-	feed, err := s.Store.Feed(params.LastEventID)
+	feed, err := s.streams.Feed(params.LastEventID)
 	if err != nil {
 		return refusalOfPosition(err)
 	}
-	return (&stream[store.FeedEvent]{server: s, call: c, cursor: feed, encode: encodeFeedEvents}).run()
+	return (&stream[watch.FeedEvent]{server: s, call: c, cursor: feed, encode: encodeFeedEvents}).run()
 }
 
 // encodeFeedEvents spells client.FeedEvent by hand, because it runs for every claim on every open feed.
-func encodeFeedEvents(out *outbox, events []store.FeedEvent, _ *mesh.Status) (err error) {
+func encodeFeedEvents(out *outbox, events []watch.FeedEvent, _ *mesh.Status) (err error) {
 	for i := 0; i < len(events) && err == nil; i++ {
 		e := &events[i]
 		b := e.AppendEventID(append(out.spare(), "id: "...))
@@ -82,29 +83,29 @@ func encodeFeedEvents(out *outbox, events []store.FeedEvent, _ *mesh.Status) (er
 }
 
 func (s *server) watch(c *call, params *watchParams) error {
-	query := store.WatchQuery{
-		Threshold: store.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes},
+	q := watch.Query{
+		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes},
 		Verdict:   params.Verdict, Prefix: params.Prefix, FromNow: params.From == "now", Changes: params.Changes,
 	}
-	if query.Threshold == (store.Threshold{}) {
+	if q.Threshold == (query.Threshold{}) {
 		return invalid("min_count", "is required, unless min_cited or min_nodes is given")
 	}
 	if params.Open { // so that a resolve is a fall whatever the threshold
-		query.Open, query.MinCount = true, max(query.MinCount, 1)
+		q.Open, q.MinCount = true, max(q.MinCount, 1)
 	}
 	if err := cmp.Or(refuseBlank("verdict", params.Verdict), refuseBlank("prefix", params.Prefix)); err != nil {
 		return err
 	}
-	watch, err := s.Store.Watch(query, params.LastEventID)
+	w, err := s.streams.Watch(q, params.LastEventID)
 	if err != nil {
 		return refusalOfPosition(err)
 	}
-	defer watch.Close()
-	return (&stream[*store.WatchEvent]{server: s, call: c, cursor: watch, encode: s.encodeWatchEvents}).run()
+	defer w.Close()
+	return (&stream[*watch.Event]{server: s, call: c, cursor: w, encode: s.encodeWatchEvents}).run()
 }
 
 func refusalOfPosition(err error) error {
-	if errors.Is(err, store.ErrBadCursor) {
+	if errors.Is(err, query.ErrBadCursor) {
 		return invalid(lastEventID, "is not the id of an event of this stream")
 	}
 	return err
@@ -154,8 +155,8 @@ func (s *stream[E]) run() (err error) {
 	}
 	// A stream has no natural end, so a caller resumes after any, and learns the cause then.
 	// Its own id may look sound until the stream has got as far again, so it is given one that does not.
-	if errors.Is(err, store.ErrGone) {
-		err = errors.Join(err, s.say("id: "+store.GoneEventID+"\n\n"))
+	if errors.Is(err, query.ErrGone) {
+		err = errors.Join(err, s.say("id: "+watch.GoneEventID+"\n\n"))
 	}
 	s.server.Log.Debug("stream ended", "route", s.call.request.Pattern, "cause", err)
 	return nil

@@ -5,7 +5,8 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/query/watch"
 )
 
 // encodedEvent is a watch's event up to its view, which is all that differs among the watches that share it.
@@ -15,8 +16,8 @@ type encodedEvent struct {
 }
 
 // encodeWatchEvents spells each event as writeJSON spells a client.WatchEvent, but only for the first watch that has it.
-func (s *server) encodeWatchEvents(out *outbox, events []*store.WatchEvent, peers *mesh.Status) error {
-	view, version := viewOf(*peers), s.versionOf(store.Version{})
+func (s *server) encodeWatchEvents(out *outbox, events []*watch.Event, peers *mesh.Status) error {
+	view, version := viewOf(*peers), s.versionOf(query.Version{})
 	expiry := [3]int64{version.Horizon.UnixMicro(), version.Loosened.UnixMicro(), version.LoosenedAt.UnixMicro()}
 	current, err := endOfEvent(view)
 	view.SyncedAt = nil // an outdated event's numbers are history, of a moment that is not known
@@ -50,7 +51,7 @@ func (s *server) encodeWatchEvents(out *outbox, events []*store.WatchEvent, peer
 // noView is how an event with an empty view ends.
 var noView, _ = endOfEvent(client.View{})
 
-func (s *server) startOfEvent(e *store.WatchEvent) ([]byte, error) {
+func (s *server) startOfEvent(e *watch.Event) ([]byte, error) {
 	b := buffers.Get().(*bytes.Buffer)
 	defer recycle(b)
 	b.WriteString("id: " + e.EventID + "\ndata: ")

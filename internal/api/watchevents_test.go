@@ -11,16 +11,17 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/query/watch"
 )
 
 func TestASharedEventIsSpeltWithEachWatchsOwnView(t *testing.T) {
 	n := newTestNode(t)
 	s := n.server
-	finding := store.Finding{Subject: "two\nlines", Body: `"connected":0}`, Count: 2}
-	events := []*store.WatchEvent{
+	finding := query.Finding{Subject: "two\nlines", Body: `"connected":0}`, Count: 2}
+	events := []*watch.Event{
 		{EventID: "a", Finding: finding, Outdated: true, OwnEvidence: 1},
-		{EventID: "b", Finding: finding, Fell: true, Version: store.Version{Steps: 1}},
+		{EventID: "b", Finding: finding, Fell: true, Version: query.Version{Steps: 1}},
 	}
 	for _, peers := range []mesh.Status{{Connected: 5, Roster: 5, SyncedAt: time.Now()}, {Connected: 4, Roster: 5}, {}} {
 		var got, want bytes.Buffer

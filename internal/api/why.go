@@ -5,12 +5,12 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // why says why a claim does not stand, and what its agent can do. It quotes no
 // text that an agent chose, so it is safe to put before a model as the node's own words.
-func why(r *store.Resolved) string {
+func why(r *query.Resolved) string {
 	if reason := client.Reason(r.Why); !r.Key.IsZero() && (reason == client.Retracted || reason == client.Voided) {
 		return fmt.Sprintf("it was %s, or else an earlier claim of its agent with the same key was. "+
 			"To stand by it again, publish it with a new key or none; to import a new run of a tool, give --run", reason)

@@ -10,6 +10,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -105,8 +106,8 @@ func (h *history) goOnApart(unseen int) (counts map[claim.FindingID]int, lasting
 		h.behind.collect(h.at(100))
 		h.grow(15, 150, 1000)
 		for _, e := range h.claims {
-			if held, err := h.behind.store.Claim(e.id); err == nil {
-				f, _, err := h.behind.store.Finding(held.Finding)
+			if held, err := query.New(h.behind.store).Claim(e.id); err == nil {
+				f, _, err := query.New(h.behind.store).Finding(held.Finding)
 				h.must(err)
 				pinned := h.policy.KeepCount > 0 && f.Count >= int(h.policy.KeepCount)
 				counts[held.Finding] = f.Count
@@ -141,7 +142,7 @@ func TestWhatANodeKeepsReachesAPeerThatCollectedFurther(t *testing.T) {
 					h.ahead.mustHold("a claim that the policy keeps", id)
 				}
 				for finding, want := range counts {
-					if got, _, err := h.ahead.store.Finding(finding); got.Count != want && !errors.Is(err, store.ErrNotFound) {
+					if got, _, err := query.New(h.ahead.store).Finding(finding); got.Count != want && !errors.Is(err, query.ErrNotFound) {
 						t.Errorf("under %+v, a finding counted %d, and counts %d at the peer", h.policy, want, got.Count)
 					}
 				}

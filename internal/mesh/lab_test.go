@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -130,7 +131,7 @@ func (n *node) restart(assumeReady bool) {
 	l.must(err)
 	l.t.Cleanup(n.stop) // before its folder is removed
 	n.registry.OnChange(n.store.SignersChanged)
-	n.collector = retention.NewCollector(n.store, n.registry.Policy, slog.New(slog.NewTextHandler(l.t.Output(), nil)))
+	n.collector = retention.NewCollector(n.store, query.New(n.store), n.registry.Policy, slog.New(slog.NewTextHandler(l.t.Output(), nil)))
 	n.link(assumeReady)
 }
 

@@ -21,6 +21,7 @@ import (
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/web"
@@ -174,7 +175,8 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	collector := retention.NewCollector(s, n.registry.Policy, n.Log)
+	queries := query.New(s)
+	collector := retention.NewCollector(s, queries, n.registry.Policy, n.Log)
 	n.registry.OnChange(s.SignersChanged)
 	n.registry.OnFull(s.DiskFilled)
 	s.SignersChanged() // for any record that came while the store opened
@@ -189,15 +191,15 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), s.Close())
 	}
 	s.FollowLab(m)
-	n.gate.open(n.newAPI(s, collector, m))
+	n.gate.open(n.newAPI(s, queries, collector, m))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
 	return &parts{s, m, time.Now()}, nil
 }
 
-func (n *node) newAPI(s *store.Store, collector *retention.Collector, m *mesh.Mesh) http.Handler {
+func (n *node) newAPI(s *store.Store, q *query.Queries, collector *retention.Collector, m *mesh.Mesh) http.Handler {
 	return api.New(api.Config{
-		Store: s, Collector: collector, Registry: n.registry, Keyring: n.keyring, Mesh: m,
+		Store: s, Queries: q, Collector: collector, Registry: n.registry, Keyring: n.keyring, Mesh: m,
 		Node: n.key.Name(), Version: n.Version, OperatorToken: n.operatorToken, Reopens: n.reopens,
 		Scratch: n.dir, Allowances: n.allowances, Connections: httpserver.ConnectionLimit(),
 		Cores: n.cores.all, Widen: n.cores.widen, Log: n.Log, Page: web.Handler(),

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // An item of a batch may name the finding that an earlier one makes, though the store has yet to see that.
@@ -27,9 +27,9 @@ func (s *sealer) noteStatement(o *Outcome) {
 
 // statement is Store.Statement, with the batch's earlier items.
 func (s *sealer) statement(id claim.FindingID) (subject, verdict, body string, err error) {
-	subject, verdict, body, err = s.Store.Statement(id)
+	subject, verdict, body, err = s.Queries.Statement(id)
 	earlier := s.stated[id]
-	if earlier == nil || !errors.Is(err, store.ErrNotFound) {
+	if earlier == nil || !errors.Is(err, query.ErrNotFound) {
 		return subject, verdict, body, err
 	}
 	c, _, err := claim.Decode(earlier.block.Payload)

@@ -21,7 +21,7 @@ func TestAnItemMayNameTheFindingOfAnEarlierOne(t *testing.T) {
 		batch := []Draft{{Claim: made, Dated: true}, naming(claim.Observe, 6), naming(claim.Resolve, 7), naming(claim.Observe, 8)}
 		first := send(t, p, agent, batch...)
 		for i, again := range send(t, p, agent, batch...) {
-			held, err := p.Store.Claim(again.ID)
+			held, err := p.Queries.Claim(again.ID)
 			if first[i].Err != nil || err != nil || first[i].ID != again.ID || !first[i].Copied || held.Finding != finding {
 				t.Errorf("item %d gave %+v, and then %+v, %v", i, first[i], again, err)
 			}

@@ -48,8 +48,8 @@ func (s *sealer) isOwnID(e claim.Evidence, c *claim.Claim, asSpelt bool) (bool, 
 	if err != nil {
 		return false, err
 	}
-	if ours, err := s.Store.HasFinding(finding); ours || err != nil {
+	if ours, err := s.Queries.HasFinding(finding); ours || err != nil {
 		return ours, err
 	}
-	return s.Store.HasHash(statedFinding(*c, asSpelt), finding)
+	return s.Queries.HasHash(statedFinding(*c, asSpelt), finding)
 }

@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 )
 
@@ -15,7 +16,7 @@ func TestAParentThatExpiresDuringAPublishRefusesIt(t *testing.T) {
 	room := make(chan struct{})
 	close(room)
 	p, agent := newPublisher(t, fullPeer{room})
-	collector := retention.NewCollector(p.Store, p.Registry.Policy, slog.New(slog.DiscardHandler))
+	collector := retention.NewCollector(p.Store, query.New(p.Store), p.Registry.Policy, slog.New(slog.DiscardHandler))
 	p.Horizon, p.LabHorizon, p.Reach = collector.Horizon, collector.LabHorizon, collector.Reach
 	now := uint64(time.Now().UnixMicro())
 	publish := func(r Request, sealed func() error, claims ...claim.Claim) []*Outcome {

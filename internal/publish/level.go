@@ -68,11 +68,11 @@ func (s *sealer) wasMadeOlder(p *Outcome, r *Draft) (bool, error) {
 // needsSecond reports whether a stored claim's report can be the run of a second claim, without counting in place of a run that is a copy.
 // That is so if the run stands, if the second would be retracted with it, or if it would be a copy for as long as the run is.
 func (s *sealer) needsSecond(id claim.ID, r *Draft) (bool, error) {
-	held, err := s.Store.Claim(id)
+	held, err := s.Queries.Claim(id)
 	if err != nil || held.Stands || held.Retracted {
 		return held.Stands || held.Retracted && r.Dated, err
 	}
-	return s.Store.ShareReport(id, r.Report)
+	return s.Queries.ShareReport(id, r.Report)
 }
 
 // observeReports makes the second claims of a request that is stored.

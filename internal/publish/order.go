@@ -114,7 +114,7 @@ func (s *sealer) tie(p *Outcome, r *Draft) (uint64, error) {
 	if !r.Dated || r.Run == "" {
 		return 0, nil
 	}
-	if tied, err := s.Store.Ties(s.agent.Name(), p.finding, r.Run, p.ID.Clock()); !tied {
+	if tied, err := s.Queries.Ties(s.agent.Name(), p.finding, r.Run, p.ID.Clock()); !tied {
 		return 0, err
 	}
 	return p.ID.Clock(), nil
@@ -188,8 +188,8 @@ func (s *sealer) earlierAttempt(p *Outcome, r *Draft, clocks []uint64) (after ui
 		return 0, false, nil
 	}
 	own := pool.Side{Origin: s.agent.Name(), Finding: p.finding, Retractions: p.kind == claim.Retract, OwnTimes: true, From: r.At + 1, Believed: math.MaxUint64}
-	pending := s.Store.PendingTimes(own)
-	afters, err := s.Store.AcceptedTimes(own)
+	pending := s.Queries.PendingTimes(own)
+	afters, err := s.Queries.AcceptedTimes(own)
 	if err != nil {
 		return 0, false, err
 	}

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -48,7 +49,7 @@ func publisherIn(t *testing.T, lab *identitytest.Lab, peer Mesh) (*Publisher, *i
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	none := func() uint64 { return 0 }
-	return New(Config{Dir: t.TempDir(), Store: s, Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: none, LabHorizon: none, Reach: none,
+	return New(Config{Dir: t.TempDir(), Store: s, Queries: query.New(s), Registry: registry, Keyring: lab.Keyring(registry, "n"), Mesh: peer, Horizon: none, LabHorizon: none, Reach: none,
 		Doubted: func() bool { return false }}), agent
 }
 

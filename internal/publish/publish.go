@@ -14,6 +14,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -34,6 +35,7 @@ type Mesh interface {
 // Config is what a Publisher is made from.
 type Config struct {
 	Store    *store.Store
+	Queries  *query.Queries
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
@@ -100,7 +102,7 @@ type Outcome struct {
 	// Pending is set if it waits for a parent, and Copied if a second node has flushed it or the lab has none.
 	Pending, Copied bool
 	// Claim is how it stood before the flush. It is nil for the accepted claims of a batch, its large pending ones, and may be for any that inherits text.
-	Claim *store.Resolved
+	Claim *query.Resolved
 	// Missing is the parents that it waited for then.
 	Missing []claim.ID
 
@@ -222,14 +224,14 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 		}
 		defer p.reading.Release(1)
 	}
-	var held store.Resolved
+	var held query.Resolved
 	var err error
 	if result.Status == store.Accepted {
-		held, err = p.Store.JustAccepted(result.Seq, o.ID, o.block)
+		held, err = p.Queries.JustAccepted(result.Seq, o.ID, o.block)
 	} else { // a pending claim's parents may have come since, perhaps later in the same batch
-		held, err = p.Store.Claim(o.ID)
+		held, err = p.Queries.Claim(o.ID)
 	}
-	if errors.Is(err, store.ErrNotFound) {
+	if errors.Is(err, query.ErrNotFound) {
 		return ErrPurged
 	}
 	o.Pending, o.Missing = held.Pending, held.Missing

@@ -4,13 +4,13 @@ import (
 	"errors"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // parentIn returns the parent for a resolve that names only a finding. A retry gets the same, whatever has come since.
 func (s *sealer) parentIn(id claim.FindingID, c *claim.Claim) ([]claim.ID, error) {
-	parent, err := s.Store.ResolveParent(s.agent.Name(), id, c.At, c.Body)
-	if errors.Is(err, store.ErrNotFound) {
+	parent, err := s.Queries.ResolveParent(s.agent.Name(), id, c.At, c.Body)
+	if errors.Is(err, query.ErrNotFound) {
 		return nil, ErrNoSuchFinding
 	}
 	return []claim.ID{parent}, err

@@ -10,7 +10,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // MaxAhead is how far a claim's time may lie beyond the time by which this node dates claims.
@@ -141,7 +141,7 @@ func (s *sealer) answerWithWithdrawn(p *Outcome, r *Draft) (bool, error) {
 	if r.Key.IsZero() {
 		return false, nil
 	}
-	held, found, err := s.Store.Withdrawn(s.agent.Name(), p.finding, r.Key)
+	held, found, err := s.Queries.Withdrawn(s.agent.Name(), p.finding, r.Key)
 	if !found || err != nil {
 		return false, err
 	}
@@ -197,7 +197,7 @@ func (s *sealer) formerFinding(c *claim.Claim) (*claim.FindingID, error) {
 		return nil, nil
 	}
 	id := claim.FindingOf(former, claim.NormalVerdict(c.Verdict), c.Body)
-	if held, err := s.Store.HasFinding(id); !held {
+	if held, err := s.Queries.HasFinding(id); !held {
 		return nil, err
 	}
 	return &id, nil
@@ -208,7 +208,7 @@ func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
 	var body string
 	c.Subject, c.Verdict, body, err = s.statement(id)
 	switch {
-	case errors.Is(err, store.ErrNotFound):
+	case errors.Is(err, query.ErrNotFound):
 		return ErrNoSuchFinding
 	case err != nil || c.Verdict != "":
 		return err
@@ -236,7 +236,7 @@ func (s *sealer) checkCitations(c *claim.Claim) error {
 		return s.checkResolved(c.Parents[0])
 	}
 	parents := c.Parents
-	i, err := s.Store.AnyRetraction(parents)
+	i, err := s.Queries.AnyRetraction(parents)
 	if i < 0 && s.earlier != nil {
 		i = slices.IndexFunc(parents, func(id claim.ID) bool { return s.earlier[id] != nil && slices.Contains(uncitable, s.earlier[id].kind) })
 	}
@@ -268,18 +268,18 @@ func (s *sealer) retractedFinding(parent claim.ID) (finding claim.FindingID, unk
 	case held.Kind == claim.Resolve:
 		return finding, false, nil
 	case held.Pending:
-		finding, err = s.Store.FindingStatedBy(parent)
+		finding, err = s.Queries.FindingStatedBy(parent)
 		return finding, false, err
 	}
 	return held.Finding, false, nil
 }
 
 // parentOf gives at least the kind, agent and finding of a claim in the store, or earlier in the batch.
-func (s *sealer) parentOf(id claim.ID) (held store.Resolved, known bool, err error) {
+func (s *sealer) parentOf(id claim.ID) (held query.Resolved, known bool, err error) {
 	if earlier := s.earlier[id]; earlier != nil {
-		return store.Resolved{Agent: s.agent.Name(), Kind: earlier.kind, Finding: earlier.finding}, true, nil
+		return query.Resolved{Agent: s.agent.Name(), Kind: earlier.kind, Finding: earlier.finding}, true, nil
 	}
-	if held, err = s.Store.Claim(id); errors.Is(err, store.ErrNotFound) {
+	if held, err = s.Queries.Claim(id); errors.Is(err, query.ErrNotFound) {
 		return held, false, nil
 	}
 	return held, err == nil, err

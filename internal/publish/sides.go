@@ -50,10 +50,10 @@ func (s *sealer) timesToPass(p *Outcome, r *Draft) (times []uint64, guessed bool
 	if r.Dated && r.orphan {
 		return nil, false, nil
 	} else if !r.Dated { // first, since a claim leaves the pool only once it is accepted
-		times = s.Store.PendingTimes(other)
+		times = s.Queries.PendingTimes(other)
 	}
 	guessed = r.orphan || len(times) > 0 || len(s.sides[side{retractions: true}]) > 0
-	read := s.Store.AcceptedTimes
+	read := s.Queries.AcceptedTimes
 	if r.orphan {
 		read = s.acceptedAnywhere
 	}
@@ -104,7 +104,7 @@ func (s *sealer) acceptedAnywhere(of pool.Side) (times []uint64, err error) {
 		of.From, times = floor, []uint64{floor}
 	}
 	if last := s.looked.side; last.Origin == "" || last.From > of.From || last.OwnTimes != of.OwnTimes {
-		all, err := s.Store.AcceptedTimes(of)
+		all, err := s.Queries.AcceptedTimes(of)
 		if err != nil {
 			return nil, err
 		}

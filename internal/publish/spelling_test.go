@@ -35,7 +35,7 @@ func TestAFindingWithALowerCaseIDAfterAWideMarkIsJoined(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got, err := p.Store.Claim(outcomes[0].ID); err != nil || got.Finding != want {
+		if got, err := p.Queries.Claim(outcomes[0].ID); err != nil || got.Finding != want {
 			t.Errorf("%q is in the finding of %q: %v", sent, got.Subject, err)
 		}
 	}

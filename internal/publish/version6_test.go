@@ -76,14 +76,14 @@ func (d *desk) elsewhere(at time.Time, c claim.Claim) (id claim.ID, arrive func(
 
 func (d *desk) wantCount(want int) {
 	d.Helper()
-	f, _, err := d.Store.Finding(sighting.Finding())
+	f, _, err := d.Queries.Finding(sighting.Finding())
 	if err != nil || f.Count != want {
 		d.Errorf("the count is %d (%v), and should be %d", f.Count, err, want)
 	}
 }
 
 func (d *desk) versionOf(id claim.ID) uint64 {
-	held, err := d.Store.Claim(id)
+	held, err := d.Queries.Claim(id)
 	d.must(err)
 	c, _, err := claim.Decode(held.Block.Payload)
 	d.must(err)

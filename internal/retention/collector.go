@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -23,9 +24,10 @@ const (
 
 // Collector carries out a Machine's tasks on a store, and says what the store may take in. It is safe for concurrent use, but for Do.
 type Collector struct {
-	store  *store.Store
-	policy func() identity.Policy
-	log    *slog.Logger
+	store   *store.Store
+	queries *query.Queries
+	policy  func() identity.Policy
+	log     *slog.Logger
 
 	// pending is the marking that is being made or kept, if any.
 	pending atomic.Pointer[pending]
@@ -44,8 +46,8 @@ type Collector struct {
 }
 
 // NewCollector takes up the cut that a store was left at. Policy returns the latest.
-func NewCollector(s *store.Store, policy func() identity.Policy, log *slog.Logger) *Collector {
-	c := &Collector{store: s, policy: policy, log: log}
+func NewCollector(s *store.Store, q *query.Queries, policy func() identity.Policy, log *slog.Logger) *Collector {
+	c := &Collector{store: s, queries: q, policy: policy, log: log}
 	// Release 0.2.0 kept only the horizon. Any policy may have made that, so it stands only if each has been as tight as the last.
 	if note := s.Note(); len(note) == 8 {
 		var cut Cut

@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -30,7 +31,8 @@ func TestAStrictMarkingEndsWithAnOldClaimFromAPeerThatIsBehind(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			registry := identitytest.NewLab(t).Registry()
-			collector := NewCollector(openStore(t, registry), registry.Policy, slog.New(slog.DiscardHandler))
+			s := openStore(t, registry)
+			collector := NewCollector(s, query.New(s), registry.Policy, slog.New(slog.DiscardHandler))
 			for _, verb := range []Verb{Mark, Tend} {
 				if _, err := collector.Do(t.Context(), Task{Verb: verb, Cut: cut, Strict: c.strict}, Needed{}); err != nil {
 					t.Fatal(err)
@@ -76,7 +78,7 @@ func TestABareHorizonStandsOnlyIfNoPolicyWasEverLoosened(t *testing.T) {
 			if err := s.SetNote(binary.BigEndian.AppendUint64(nil, horizon)); err != nil {
 				t.Fatal(err)
 			}
-			if got := NewCollector(s, registry.Policy, slog.New(slog.DiscardHandler)).Horizon(); got != c.want {
+			if got := NewCollector(s, query.New(s), registry.Policy, slog.New(slog.DiscardHandler)).Horizon(); got != c.want {
 				t.Errorf("the horizon is %d, and should be %d", got, c.want)
 			}
 		})
@@ -92,7 +94,7 @@ func TestOnlyANodeThatIsBehindStaysWideWhileItMarks(t *testing.T) {
 			t.Fatal(err)
 		}
 		before := calls.Load()
-		_, err = NewCollector(s, registry.Policy, slog.New(slog.DiscardHandler)).Do(t.Context(), Task{Verb: Mark, Cut: Cut{Policy: 1, Horizon: second}, Strict: behind}, Needed{})
+		_, err = NewCollector(s, query.New(s), registry.Policy, slog.New(slog.DiscardHandler)).Do(t.Context(), Task{Verb: Mark, Cut: Cut{Policy: 1, Horizon: second}, Strict: behind}, Needed{})
 		widened[behind] = calls.Load() - before
 		if errors.Join(err, s.Close()) != nil {
 			t.Fatal(err)

@@ -28,7 +28,7 @@ func (c *Collector) lapsed(clock uint64) bool {
 func (c *Collector) wouldKeep(old *claim.Claim, parents []uint64, keepCount int) (kept bool, err error) {
 	switch {
 	case old.Kind == claim.Derive && keepCount != 1: // it is a decider of its finding, if that stays
-		return c.store.HasFinding(old.Finding())
+		return c.queries.HasFinding(old.Finding())
 	case old.Kind != claim.Relay:
 		return true, nil
 	case keepCount == 0:

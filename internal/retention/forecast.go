@@ -7,8 +7,8 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention/marking"
-	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
@@ -34,7 +34,7 @@ type Forecast struct {
 
 // Holder is a claim that keeps so many from before the horizon.
 type Holder struct {
-	store.Resolved
+	query.Resolved
 	Holds uint64
 }
 
@@ -111,7 +111,7 @@ func (c *Collector) holders(ctx context.Context, v survey, m *marking.Marking) (
 		if err != nil {
 			return nil, err
 		}
-		if resolved, err := c.store.Claim(brief.ID); err == nil { // or it has expired meanwhile
+		if resolved, err := c.queries.Claim(brief.ID); err == nil { // or it has expired meanwhile
 			holders = append(holders, Holder{resolved, h.Holds})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -41,7 +42,7 @@ func TestARetractionAfterTheMarkingPinsTheFindingsThatItRaises(t *testing.T) {
 			say(ada, claim.Claim{Kind: claim.Derive, Subject: "libfoo", Verdict: "v", Parents: crashes})
 			witnesses := []claim.ID{observe(bo, "libfoo", "job-1"), observe(cy, "libfoo", "job-2")}
 
-			collector := NewCollector(s, registry.Policy, slog.New(slog.DiscardHandler))
+			collector := NewCollector(s, query.New(s), registry.Policy, slog.New(slog.DiscardHandler))
 			task := Task{Cut: Cut{Policy: 1, Horizon: clock + 1}, Policy: identity.Policy{Retention: identity.Retention{KeepCount: 2}}}
 			for _, task.Verb = range []Verb{Mark, Tend} {
 				if _, err := collector.Do(t.Context(), task, Needed{}); err != nil {

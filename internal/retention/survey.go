@@ -7,9 +7,9 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention/marking"
 	"tallowreach.example/echomem/internal/store"
-	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/seqset"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -20,7 +20,7 @@ type survey struct {
 	tally.Pinned
 }
 
-func (c *Collector) surveyOf(p tally.Pinned) survey { return survey{c.store.Survey(p), p} }
+func (c *Collector) surveyOf(p tally.Pinned) survey { return survey{c.queries.Survey(p), p} }
 
 func (c *Collector) survey(fn func(survey) error) error {
 	return c.store.Read(func(p tally.Pinned) error { return fn(c.surveyOf(p)) })

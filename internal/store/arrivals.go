@@ -42,7 +42,7 @@ func (s *Store) keepArrivals(ctx context.Context) {
 }
 
 func (s *Store) closeArrivals() {
-	if s.Queries != nil && s.Arrivals != nil {
+	if s.Arrivals != nil {
 		_ = s.Arrivals.Close()
 	}
 }

@@ -100,7 +100,7 @@ func (s *Store) ExportCounted(ctx context.Context, begin func(claims uint64), fn
 		// fn may be slow, so it runs with nothing pinned.
 		err := s.readLedger(func(r ledger.Reader) error {
 			if r.HeldBefore(end)-r.HeldBefore(seq) != left {
-				return ErrGone
+				return ledger.ErrGone
 			}
 			batch, seq = batch[:0], r.Next(seq)
 			for bytes := 0; seq < end && len(batch) < admitBlocks && bytes < admitBytes; seq = r.Next(seq + 1) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -32,7 +32,7 @@ func (o *overtaken) Read(fn func(tally.Pinned) error) error {
 func TestACopyThatIsRetractedWhileItIsReadDoesNotStand(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	source := &overtaken{Store: w.open(disktest.New())}
-	q := query.New(source, source.pool, w, &source.writer.tally.Meter)
+	q := query.New(source)
 	for range 100 { // so that readers share their work
 		ingest(t, source.Store, w.scan(0, "x", "night 1"))
 	}

@@ -71,7 +71,6 @@ type compactHost struct{ *Store }
 
 func (s compactHost) AwaitReaders(ctx context.Context) error { return s.readers.awaitEarlier(ctx) }
 func (s compactHost) Checkpoint() error                      { return s.checkpoints.take() }
-func (s compactHost) ShowDrop()                              { s.Queries.ShowDrop(s.writer.publish) }
 func (s compactHost) WantReclaim()                           { signal(s.wantReclaim) }
 
 func (s compactHost) FailOn(cause error) error {

@@ -18,7 +18,6 @@ import (
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
-	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -200,7 +199,6 @@ func (s *Store) assemble() error {
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
 		bytes: o.checkpointBytes, jitter: 0.75 + 0.4*rand.Float64(), wanted: make(chan struct{}, 1),
 	}
-	s.Queries = query.New(s, s.pool, o.Signers, &s.writer.tally.Meter)
 	s.compactor = compact.New(compactHost{s}, compact.Parts{
 		Log: s.log, DB: s.db, Tables: indexTables, Columns: indexColumns, Ledger: s.writer.ledger, Tally: s.writer.tally, Ranges: s.ranges,
 	})

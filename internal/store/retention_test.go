@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -12,7 +13,7 @@ import (
 // Package retention imports the store, so the store's own tests reach it through here.
 func init() {
 	collector := func(s *store.Store, policy identity.Policy) *retention.Collector {
-		return retention.NewCollector(s, func() identity.Policy { return policy }, slog.New(slog.DiscardHandler))
+		return retention.NewCollector(s, query.New(s), func() identity.Policy { return policy }, slog.New(slog.DiscardHandler))
 	}
 	store.DropOnly = func(ctx context.Context, s *store.Store, sweep store.Sweep) error {
 		policy := identity.Policy{Retention: sweep.Policy, Issued: 1, Loosened: sweep.Loosened}

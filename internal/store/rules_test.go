@@ -12,6 +12,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // report observes that x is exploitable, as part of a run.
@@ -165,7 +166,7 @@ func TestAgentsAreListedByWhatTheySignedRecently(t *testing.T) {
 			return list
 		}
 		ingest(t, s, w.observe(1, "a"), w.observe(1, "b"))
-		time.Sleep(RecentWindow - time.Minute)
+		time.Sleep(tally.RecentWindow - time.Minute)
 		ingest(t, s, w.report(2, "", 1))
 		w.equal("within the window", listed(), []string{"agent-001 2/2", "agent-002 1/1"})
 		time.Sleep(2 * time.Minute)

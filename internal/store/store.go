@@ -9,8 +9,7 @@
 // only after that much is flushed, and is replayed or rebuilt from there.
 //
 // The parts own their state. Package ledger numbers the accepted claims, pool
-// keeps the orphans, tally counts, standing says which claims stand, query answers
-// reads, and compact drops a given set.
+// keeps the orphans, tally counts, and compact drops a given set. Package query reads it.
 package store
 
 import (
@@ -24,10 +23,10 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
-	"tallowreach.example/echomem/internal/store/query"
 	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -69,7 +68,8 @@ type Options struct {
 
 // Store is a node's claims. It is safe for concurrent use.
 type Store struct {
-	*query.Queries
+	// Arrivals says when claims were accepted.
+	Arrivals *arrivals.Timeline
 
 	options      Options
 	health       *health
@@ -95,8 +95,9 @@ type Store struct {
 	// passedOver is set if the replay lost claims to damage.
 	passedOver bool
 
-	readers readers
-	custody sync.Mutex // held to adopt pending claims, or to discard copies
+	readers      readers
+	dropObserver atomic.Pointer[DropObserver]
+	custody      sync.Mutex // held to adopt pending claims, or to discard copies
 	// resuming is held to try a disk that takes no writes, which takes room, and by a reclaim that needs all of the room.
 	resuming sync.Mutex
 

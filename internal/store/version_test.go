@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/store/query"
+	"tallowreach.example/echomem/internal/query"
 )
 
 func TestAReplayedEventHasTheVersionThatItsFindingHadThen(t *testing.T) {

@@ -167,3 +167,14 @@ func (t *signerTable) addRetractor(n uint32) {
 	origin := t.Census.Name(n)
 	t.retractors.Store(origin, append(slices.Clip(t.retractorsOf(origin)), n))
 }
+
+// Signers knows the lab's records. *identity.Registry is one.
+type Signers interface {
+	Records
+	Lab() claim.LabID
+	// AgentCount returns how many agents have ever been enrolled.
+	AgentCount() int
+	WithdrawalStamp(n uint64) (stamp uint64, ok bool)
+	// Withheld returns every withheld id, and the findings that records name with them, in order of arrival.
+	Withheld() ([]claim.ID, []claim.FindingID)
+}

@@ -1,0 +1,138 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Where no root has a run and no record touches their signer, only the findings in which that signer has retracted can
+// keep a conclusion from standing. So what lies beneath an anchor has a short outline, which follows from those of its parents.
+// Outlines are kept, and a long chain then costs each reader its new links, whichever findings those are in.
+
+// outline is the roots beneath an anchor. It never changes.
+type outline struct {
+	newest uint64   // the latest Tested of those that are not withdrawn
+	shaken []shaken // in order
+}
+
+// shaken is a finding with a root and a retraction, and whether one of its roots is left.
+type shaken struct {
+	finding uint64
+	left    bool
+}
+
+// An outline of more than mostShaken findings is of no use. All chains together keep up to about mostOutlines.
+const mostShaken, mostOutlines = 64, 1 << 18
+
+func (o outline) join(other outline) outline {
+	o.newest = max(o.newest, other.newest)
+	if len(o.shaken) == 0 || len(other.shaken) > mostShaken {
+		o.shaken = other.shaken
+	} else if len(other.shaken) > 0 && len(o.shaken) <= mostShaken && !slices.Equal(o.shaken, other.shaken) {
+		all := slices.Concat(o.shaken, other.shaken)
+		slices.SortFunc(all, func(a, b shaken) int {
+			return cmp.Or(cmp.Compare(a.finding, b.finding), cmp.Compare(Bit(b.left), Bit(a.left)))
+		})
+		o.shaken = slices.CompactFunc(all, func(a, b shaken) bool { return a.finding == b.finding })
+	}
+	return o
+}
+
+func Bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// chain is one enrolment's outlines. They heed its retractions below any seq from one to another, between which it has none.
+type chain struct {
+	mu       sync.Mutex
+	outlines map[lineage.Anchor]outline
+	from, to uint64
+}
+
+// chains keeps the chains that have been long.
+type chains struct {
+	mu       sync.Mutex
+	kept     map[uint32]*chain
+	outlines int
+}
+
+func (c *chains) get(enrolment uint32) *chain {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.kept[enrolment], new(chain))
+}
+
+// keep notes that a chain has gained some outlines, and forgets all the others if there are too many.
+func (c *chains) keep(enrolment uint32, k *chain, gained int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.outlines += gained; c.kept == nil || c.outlines > mostOutlines {
+		c.kept, c.outlines = map[uint32]*chain{}, len(k.outlines)
+	}
+	if len(k.outlines) <= mostOutlines {
+		c.kept[enrolment] = k
+	}
+}
+
+// outlinedBasis returns the basis of a conclusion, or nil if that takes a walk.
+func (w *withdrawals) outlinedBasis(c *counting.Claim, anchor lineage.Anchor) (_ *counting.Basis, err error) {
+	if c.Trace&counting.Unsure != 0 || w.census.Special(c.Enrolment) {
+		return nil, nil
+	}
+	k := w.chains.get(c.Enrolment)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err := k.moveTo(w, c.Enrolment); err != nil {
+		return nil, err
+	}
+	had := len(k.outlines)
+	o, err := lineage.Fold(&w.Index.Graph, anchor, k.outlines, w.outlineOf, outline.join)
+	if len(k.outlines) >= longWalk {
+		w.chains.keep(c.Enrolment, k, len(k.outlines)-had)
+	}
+	if err != nil || len(o.shaken) > mostShaken {
+		return nil, err
+	}
+	return counting.Unshared(o.newest, !slices.ContainsFunc(o.shaken, func(s shaken) bool { return !s.left })), nil
+}
+
+// moveTo makes the chain good for a reader, if need be by forgetting its outlines.
+func (k *chain) moveTo(w *withdrawals, enrolment uint32) error {
+	good := len(k.outlines) > 0 && k.from <= w.Head.Claims // or else this moment cannot tell what lies between
+	if from, to := min(k.to, w.end), max(k.from, w.end); good && from < to {
+		retractions, all, err := w.retractionsBetween(from, to, 16*len(k.outlines))
+		if err != nil {
+			return err
+		}
+		good = all && !slices.ContainsFunc(retractions, func(r tally.Retraction) bool { return r.Signer == enrolment })
+	}
+	if !good {
+		k.outlines, k.from, k.to = map[lineage.Anchor]outline{}, math.MaxUint64, 0
+	}
+	k.from, k.to = min(k.from, w.end), max(k.to, w.end)
+	return nil
+}
+
+func (w *withdrawals) outlineOf(root uint64) (o outline, err error) {
+	r, err := w.Index.Row(root)
+	if err != nil {
+		return o, err
+	}
+	fate, _, err := w.Of(&r)
+	if fate == counting.Stands && err == nil {
+		o.newest, err = w.Index.Tested(&r)
+	}
+	if w.bars.Any() {
+		o.shaken = []shaken{{r.Finding, fate == counting.Stands}}
+	}
+	return o, err
+}

@@ -1,0 +1,139 @@
+package query
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// ClaimQuery picks claims. Every field that is set must match.
+type ClaimQuery struct {
+	Finding *claim.FindingID
+	Agent   string
+	// Since and Until bound the id's clock to [Since, Until). 0 is no bound.
+	Since, Until uint64
+	// Pending lists the pool in place of the accepted claims.
+	Pending bool
+	Limit   int
+	After   string
+}
+
+// Size is about what the claim takes in a reply, with all that it inherits.
+func (r Resolved) Size() int {
+	size := len(r.Subject) + len(r.Body) + 2*claim.IDSize*(len(r.Parents)+len(r.DerivedFrom))
+	for _, e := range r.Evidence {
+		size += evidenceSize(e)
+	}
+	return max(size, r.Memory())
+}
+
+func evidenceSize(e claim.Evidence) int { return len(e.URI) + 2*len(e.SHA256) }
+
+func (q *ClaimQuery) matches(id claim.ID, agent string) bool {
+	return (q.Agent == "" || q.Agent == agent) && id.Clock() >= q.Since && (q.Until == 0 || id.Clock() < q.Until)
+}
+
+// Claims returns a page of claims and the cursor of the next, or "". A finding's
+// or an enrolment's claims come in order of acceptance, and others in id order.
+func (q *Queries) Claims(ctx context.Context, query ClaimQuery) (claims []Resolved, next string, err error) {
+	err = q.Read(ctx, func(v *View) error {
+		l, err := query.source(v)
+		pick := query.pick
+		if query.Pending {
+			pick = query.pickPending
+		}
+		if err == nil {
+			claims, next, err = page(v, query.After, query.Limit, l, func(n uint64) (Resolved, bool, error) { return pick(v, n) })
+		}
+		return err
+	})
+	return claims, next, err
+}
+
+func (q *ClaimQuery) source(v *View) (list, error) {
+	switch {
+	case q.Pending && q.Finding != nil:
+		return emptyList, nil // a pending claim is in no finding
+	case q.Pending:
+		return v.waitingList(q.Agent), nil
+	case q.Finding != nil:
+		finding, found, err := v.Index.Find(q.Finding)
+		if !found {
+			return emptyList, err
+		}
+		return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
+			return v.Index.EachInFinding(finding, from, func(r *tally.Row) bool {
+				return q.Agent != "" && v.Census.Name(r.Signer) != q.Agent || fn(r.Seq)
+			})
+		}), nil
+	case q.Agent != "":
+		var lists []list
+		for _, enrolment := range v.Census.Enrolments(q.Agent) {
+			lists = append(lists, keyedBySeq(0, func(from uint64, fn func(uint64) bool) error { return v.Index.EachBy(enrolment, from, fn) }))
+		}
+		return concat(lists), nil
+	}
+	return v.clockList(q.Since, q.Until), nil
+}
+
+// clockList lists, in id order, the claims with a clock in [since, until). An until of 0 is no bound.
+func (v *View) clockList(since, until uint64) list {
+	return func(from []byte, fn func([]byte, uint64) bool) error {
+		var high []byte
+		if low := binary.BigEndian.AppendUint64(nil, since); bytes.Compare(from, low) < 0 {
+			from = low
+		}
+		if until != 0 {
+			if high = binary.BigEndian.AppendUint64(nil, until); bytes.Compare(from, high) >= 0 {
+				return nil
+			}
+		}
+		return v.Scan(from, high, fn)
+	}
+}
+
+// waitingList lists the pool's slots that are worth reading. Each opening of a store numbers them afresh, so keys name theirs.
+func (v *View) waitingList(agent string) list {
+	slots := keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
+		for slot := v.pool.Next(pool.Slot(from), agent); slot != 0 && fn(uint64(slot)); {
+			slot = v.pool.Next(slot+1, agent)
+		}
+		return nil
+	})
+	return func(from []byte, fn func([]byte, uint64) bool) error {
+		start, ours := bytes.CutPrefix(from, v.opening)
+		if !ours && len(from) > 0 {
+			return ErrBadCursor
+		}
+		return slots(start, func(key []byte, slot uint64) bool { return fn(slices.Concat(v.opening, key), slot) })
+	}
+}
+
+func (q *ClaimQuery) pick(v *View, seq uint64) (Resolved, bool, error) {
+	h, err := v.Load(seq)
+	if err != nil {
+		return Resolved{}, false, err
+	}
+	if signer, _ := v.Signers.Signer(h.Enrolment); !q.matches(h.ID, signer.Origin) {
+		return Resolved{}, false, nil
+	}
+	r, err := v.resolveHeld(seq, h)
+	return r, true, err
+}
+
+func (q *ClaimQuery) pickPending(v *View, slot uint64) (Resolved, bool, error) {
+	waiting, err := v.pool.At(pool.Slot(slot))
+	if waiting == nil {
+		return Resolved{}, false, err
+	}
+	if _, held, err := v.SeqOf(&waiting.ID); held || err != nil {
+		return Resolved{}, false, err
+	}
+	r, err := v.resolveWaiting(waiting)
+	return r, q.matches(r.ID, r.Agent), err
+}

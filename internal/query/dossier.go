@@ -1,0 +1,236 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Dossier is a finding's steps in memory, in order of acceptance. It is needed
+// where their sum does not tell the count. Steps are only ever added, so it serves
+// readers of any moment, and one that is kept costs a reader only the new steps.
+type Dossier struct {
+	mu     sync.Mutex
+	Claims []counting.Claim
+	runs   runNames
+	clocks clockSpan
+	hashes map[uint64]uint64 // see order
+	// Each of these is nil, or of the first so many claims. The others are for watches that are
+	// behind: past is under fewer records, and behind has the fates of an earlier moment.
+	reckoning, past, behind *Reckoning
+
+	evidence evidence
+	citing   citing
+
+	// A thinned finding has no head to tell these: its claims below next.
+	members, relays int
+	next            uint64
+
+	// dropped is 0, or for a thinned finding one more than the claims that the store had dropped.
+	dropped uint64
+	size    atomic.Int64 // its bytes, but for the evidence
+	weight  int          // with that, as dossiers last counted it
+}
+
+// dossiers keeps the dossiers of findings with many steps.
+type dossiers struct {
+	mu     sync.Mutex
+	kept   map[uint64]*Dossier
+	costly map[uint64]bool
+	weight int
+	// dropped is how many claims the store had dropped when forgetStale last ran.
+	dropped uint64
+
+	bearers keptBearers
+}
+
+const (
+	leastKeptSteps   = 12
+	mostDossierBytes = 64 << 20
+)
+
+func (d *Dossier) bytes() int {
+	bytes := 1024 + 96*len(d.Claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode) + 32*len(d.hashes)
+	for _, r := range []*Reckoning{d.reckoning, d.past, d.behind} {
+		if r != nil {
+			bytes += r.Bytes() + 96*r.remembered + 56*len(r.witnesses)
+		}
+	}
+	return bytes
+}
+
+// get returns a finding's dossier, or a private one for a reader from before the last drop.
+func (c *dossiers) get(finding, dropped uint64) *Dossier {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d := c.kept[finding]
+	switch {
+	case d != nil && d.dropped == dropped:
+		return d
+	case d != nil && d.dropped > dropped:
+		return new(Dossier)
+	case d != nil:
+		c.weight -= d.weight
+	case c.kept == nil:
+		c.kept = map[uint64]*Dossier{}
+	}
+	c.kept[finding] = &Dossier{dropped: dropped}
+	return c.kept[finding]
+}
+
+// markCostly has a finding's dossier kept from its next reader on. That is for one of few steps, which rest on many roots.
+func (c *dossiers) markCostly(finding uint64) {
+	const mostCostly = 4096
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.costly == nil || len(c.costly) == mostCostly {
+		c.costly = map[uint64]bool{}
+	}
+	c.costly[finding] = true
+}
+
+func (c *dossiers) isCostly(finding uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.costly[finding]
+}
+
+// forgetStale frees the dossiers that a drop has made useless: those of the findings that have ended or are thinned.
+func (c *dossiers) forgetStale(tip *ledger.Tip) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tip.Dropped <= c.dropped {
+		return
+	}
+	c.dropped = tip.Dropped
+	for finding, d := range c.kept {
+		if d.dropped != 0 || tip.WasDropped(finding) {
+			c.weight -= d.weight
+			delete(c.kept, finding)
+		}
+	}
+}
+
+// weigh notes a dossier's size, and drops others at random while all are too large.
+func (c *dossiers) weigh(finding uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d := c.kept[finding]
+	if d == nil {
+		return
+	}
+	bytes := int(d.size.Load() + d.evidence.bytes.Load())
+	if c.weight, d.weight = c.weight-d.weight+bytes, bytes; c.weight <= mostDossierBytes {
+		return
+	}
+	for other, dropped := range c.kept {
+		if c.weight > mostDossierBytes*7/8 && other != finding {
+			c.weight -= dropped.weight
+			delete(c.kept, other)
+		}
+	}
+}
+
+// WithDossier calls fn with a finding's dossier, whose first n claims are its steps at a stage.
+func (v *View) WithDossier(s *Stage, fn func(d *Dossier, n int) error) (err error) {
+	var d *Dossier
+	thinned := s.Head.Thinned()
+	keep := s.Steps >= leastKeptSteps || thinned && s.Head.Claims >= leastKeptSteps
+	if !keep && (s.Conclusions || thinned) {
+		keep = v.dossiers.isCostly(s.Number)
+	}
+	if keep {
+		v.dossiers.forgetStale(v.Tip)
+	}
+	if keep && thinned {
+		d = v.dossiers.get(s.Number, v.Dropped+1)
+	} else if keep {
+		d = v.dossiers.get(s.Number, 0)
+	} else if d = v.private; d == nil || v.privateOf != s.Number {
+		d = new(Dossier)
+		v.private, v.privateOf = d, s.Number
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	n := int(s.Steps)
+	if thinned {
+		err = d.gather(v, s.Number)
+		n = d.below(s.End)
+	} else {
+		err = d.load(v, s)
+	}
+	if err == nil {
+		err = fn(d, n)
+	}
+	if keep {
+		d.size.Store(int64(d.bytes()))
+		v.dossiers.weigh(s.Number)
+	} else if d.reckoning != nil && d.reckoning.remembered > 0 {
+		v.dossiers.markCostly(s.Number)
+	}
+	return err
+}
+
+// below returns how many of the claims are below a seq.
+func (d *Dossier) below(seq uint64) int {
+	return sort.Search(len(d.Claims), func(i int) bool { return d.Claims[i].Seq >= seq })
+}
+
+// gather is load for a thinned finding. It goes forwards, over the relays too.
+func (d *Dossier) gather(v *View, finding uint64) (err error) {
+	if d.next >= v.Head.Claims {
+		return nil
+	}
+	listErr := v.Index.EachInFinding(finding, d.next, func(r *tally.Row) bool {
+		if r.Role != counting.Bystander {
+			err = d.Add(v, r)
+		}
+		if err == nil {
+			d.members, d.next = d.members+1, r.Seq+1
+			if r.Kind == claim.Relay {
+				d.relays++
+			}
+		}
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
+}
+
+func (d *Dossier) Add(v *View, r *tally.Row) error {
+	c, err := d.runs.claimOf(v, r)
+	if err == nil {
+		d.Claims = append(d.Claims, c)
+	}
+	return err
+}
+
+// load goes back from a stage to the steps that it has. It does not give
+// up with its caller, or a finding that takes longer than a deadline could never be read.
+func (d *Dossier) load(v *View, at *Stage) (err error) {
+	had, want := len(d.Claims), int(at.Steps)
+	if want <= had {
+		return nil
+	}
+	claims, i := slices.Grow(d.Claims, want-had)[:want], want
+	listErr := v.Index.EachStep(at.Number, &at.Head, at.Step, want-had, func(s *tally.Step) bool {
+		i--
+		if int(s.Steps) != i+1 {
+			err = fmt.Errorf("%w: claim %d is out of step", ledger.ErrInconsistent, s.Seq)
+		} else {
+			claims[i], err = d.runs.number(v, s)
+		}
+		return err == nil
+	})
+	if err = cmp.Or(err, listErr); err == nil {
+		d.Claims = claims
+	}
+	return err
+}

@@ -1,0 +1,120 @@
+package explain
+
+import (
+	"cmp"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/query"
+)
+
+// word is what one origin stands by in one finding.
+type word struct {
+	last        counting.Claim
+	conclusions []uint64 // their seqs
+	finding     uint64
+	id          claim.FindingID // of a rival
+	verdict     string          // likewise
+}
+
+// wordsIn returns the word of each origin that a finding counts.
+func wordsIn(v *query.View, s *query.Stage) (map[string]word, error) {
+	words := map[string]word{}
+	return words, v.WithReckoning(s, v.Census, func(d *query.Dossier, r *query.Reckoning) (err error) {
+		order := v.Order(&err)
+		for i, c := range d.Claims[:r.Len()] {
+			if r.Fate(i) != counting.Stands {
+				continue
+			}
+			name := v.Census.Name(c.Enrolment)
+			w, seen := words[name]
+			if !seen || order(&c, &w.last) > 0 {
+				w.last, w.finding = c, s.Number
+			}
+			if query.Derives(&c) {
+				w.conclusions = append(w.conclusions, c.Seq)
+			}
+			words[name] = w
+		}
+		return err
+	})
+}
+
+// hearRival adds to each witness's words the one that it has in a finding with another verdict.
+func (e *Explanation) hearRival(v *query.View, k *kin, byWitness map[string][]word) error {
+	words, err := wordsIn(v, &k.Stage)
+	for origin, w := range words {
+		if e.hasWitness(origin) {
+			w.id, w.verdict = k.ID, k.Verdict
+			byWitness[origin] = append(byWitness[origin], w)
+		}
+	}
+	return err
+}
+
+// findChanged finds the witnesses that have given another verdict since their last word in a finding.
+func (e *Explanation) findChanged(v *query.View, s *query.Stage, elsewhere map[string][]word, limit int) error {
+	here, err := wordsIn(v, s)
+	for i := 0; i < len(e.Witnesses) && len(e.Changed) <= limit && err == nil; i++ {
+		witness := e.Witnesses[i]
+		old, stands := here[witness.Origin]
+		if !stands { // a witness of a claim, which has no verdict in that claim's finding to change
+			continue
+		}
+		var change *word
+		if change, err = changeFrom(v, old, elsewhere[witness.Origin]); change != nil && err == nil {
+			witness.ID, err = v.IDOf(change.last.Seq)
+			e.Changed = append(e.Changed, Changed{witness, change.last.At, change.id, change.verdict})
+		}
+	}
+	e.Changed = cut(e, e.Changed, limit)
+	return err
+}
+
+// changeFrom returns the latest of an origin's other words that takes the place of one, or nil. A verdict that was
+// concluded from another does not take its place, nor the other way round: "exploitable" needs its "reported".
+func changeFrom(v *query.View, old word, others []word) (change *word, err error) {
+	order := v.Order(&err)
+	slices.SortFunc(others, func(a, b word) int { return order(&b.last, &a.last) })
+	for i := 0; i < len(others) && err == nil; i++ {
+		other := &others[i]
+		if order(&other.last, &old.last) < 0 {
+			break
+		}
+		builds, errBuilds := restsOn(v, other.conclusions, old.finding)
+		supports, errSupports := restsOn(v, old.conclusions, other.finding)
+		err = cmp.Or(err, errBuilds, errSupports)
+		if !builds && !supports {
+			return other, err
+		}
+	}
+	return nil, err
+}
+
+// restsOn reports whether any of some claims has an ancestor in a finding. It leaves out what came before that finding's first claim.
+func restsOn(v *query.View, seqs []uint64, finding uint64) (bool, error) {
+	queue, seen := slices.Clone(seqs), map[uint64]bool{}
+	for i := 0; i < len(queue); i++ {
+		held, err := v.Load(queue[i])
+		if err = cmp.Or(err, v.Pace(i)); err != nil {
+			return false, err
+		}
+		for _, id := range held.Parents {
+			seq, _, err := v.SeqOf(&id)
+			if err != nil {
+				return false, err
+			} else if seq < finding || seen[seq] {
+				continue
+			}
+			seen[seq] = true
+			parent, err := v.Index.Row(seq)
+			if err != nil || parent.Finding == finding {
+				return err == nil, err
+			} else if parent.Kind != claim.Observe {
+				queue = append(queue, seq)
+			}
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,131 @@
+package explain
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// kin is another finding whose subject is the same but for letter case.
+type kin struct {
+	query.Finding // its numbers and, if it is needed, its statement
+	query.Stage
+	card tally.Card
+}
+
+// eachKin calls fn for every kin of a finding, or ends with the context's error.
+func (e *Explanation) eachKin(v *query.View, finding uint64, fn func(*kin) error) (err error) {
+	const batch = 1000
+	read := 0
+	visit := v.Holding(func(other uint64) bool {
+		k := &kin{card: *v.Card}
+		if k.Stage, err = v.Latest(other); err == nil && !k.Dead && other != finding {
+			if k.Finding, err = v.Numbers(&k.Stage, v.Census, true); err == nil {
+				err = fn(k)
+			}
+		}
+		read++
+		err = cmp.Or(err, v.Pace(read))
+		return err == nil
+	})
+	filed := tally.Filed(e.Finding.Subject)
+	listErr := v.Index.EachCard(filed, math.MaxUint64, batch, nil, visit)
+	if listErr == nil && err == nil {
+		listErr = v.Index.EachCardInOtherCase(v.Ctx, filed, batch, visit)
+	}
+	return cmp.Or(err, listErr)
+}
+
+// strongest keeps the findings that come first by strength, as far as a limit and MostQuoted go.
+type strongest struct {
+	list         []query.Finding
+	limit, bytes int
+	cut          *query.Finding // the first that was left out
+}
+
+// byNumbers puts the highest count first, and among equals the one that was seen last.
+func byNumbers(a, b *query.Finding) int {
+	return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(b.LastAt, a.LastAt))
+}
+
+func byStrength(a, b query.Finding) int {
+	return cmp.Or(byNumbers(&a, &b), bytes.Compare(a.ID[:], b.ID[:]))
+}
+
+// mayTake reports whether a finding's numbers leave it a chance.
+func (s *strongest) mayTake(f *query.Finding) bool { return s.cut == nil || byNumbers(f, s.cut) <= 0 }
+
+func (s *strongest) add(f query.Finding) {
+	if s.cut != nil && byStrength(f, *s.cut) > 0 {
+		return
+	}
+	i, _ := slices.BinarySearchFunc(s.list, f, byStrength)
+	s.list, s.bytes = slices.Insert(s.list, i, f), s.bytes+f.Size()
+	for last := len(s.list) - 1; last >= s.limit || s.bytes > MostQuoted; last-- {
+		s.list, s.cut, s.bytes = s.list[:last], new(s.list[last]), s.bytes-s.list[last].Size()
+	}
+}
+
+// compare fills in the finding, and what other findings say of its subject.
+// It reads the statement only of one that could be listed.
+func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err error) {
+	if e.Finding, err = v.WholeFinding(s); err != nil {
+		return err
+	}
+	own, rivals, similar, latest := &e.Finding, strongest{limit: limit}, strongest{limit: limit}, map[string][]word{}
+	subject, verdict, tag := claim.NormalSubject(own.Subject), claim.NormalVerdict(own.Verdict), tally.TagOf(own.Verdict)
+	err = e.eachKin(v, s.Number, func(k *kin) error {
+		heard, err := e.mayHaveWitness(v, k)
+		if err == nil && !heard && k.card.Tag != tag && !rivals.mayTake(&k.Finding) {
+			return nil
+		} else if err == nil && !k.DescribeBy(&k.card) {
+			err = v.Describe(&k.Finding, k.Number)
+		}
+		if err != nil {
+			return err
+		}
+		sameVerdict := k.card.Tag == tag && claim.NormalVerdict(k.Verdict) == verdict
+		if sameVerdict && !k.Withheld && !own.Withheld && strings.EqualFold(k.Body, own.Body) {
+			similar.add(k.Finding)
+		} else if k.Subject == own.Subject || claim.NormalSubject(k.Subject) == subject {
+			rivals.add(k.Finding)
+			if heard && !sameVerdict && k.Verdict != "" {
+				return e.hearRival(v, k, latest)
+			}
+		}
+		return nil
+	})
+	e.Rivals, e.Similar, e.More = rivals.list, similar.list, e.More || rivals.cut != nil || similar.cut != nil
+	if err == nil && len(latest) > 0 {
+		err = e.findChanged(v, s, latest, limit)
+	}
+	return err
+}
+
+// mayHaveWitness reports whether one of the witnesses may have a standing claim in another finding.
+func (e *Explanation) mayHaveWitness(v *query.View, k *kin) (bool, error) {
+	if k.Count == 0 || k.Head.Thinned() {
+		return k.Count > 0, nil
+	}
+	if enrolment, one := k.Own.Only(); one {
+		return e.hasWitness(v.Census.Name(enrolment)), nil
+	}
+	members, err := v.Index.Graph.Members(k.Own)
+	for enrolment := range members.All() {
+		if e.hasWitness(v.Census.Name(enrolment)) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+func (e *Explanation) hasWitness(origin string) bool {
+	_, found := slices.BinarySearchFunc(e.Witnesses, origin, func(w query.Witness, name string) int { return strings.Compare(w.Origin, name) })
+	return found
+}

@@ -1,0 +1,327 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Finding is one statement and its numbers. Body is empty where there is a
+// verdict, since each of its claims may then have its own.
+type Finding struct {
+	ID                     claim.FindingID
+	Subject, Verdict, Body string
+	Withheld               bool   // Body is left out
+	Count                  int    // origins with a standing claim in it
+	Nodes                  int    // on which the first such claim of each was signed
+	FirstAt, LastAt        uint64 // of those claims, or 0
+	Cited                  int    // origins at or beneath any of its unrevoked observations and derivations
+	Claims, Relays         int    // messages, and how many of them are relays
+
+	// OpenCount is the origins with a standing claim that is later than the latest resolve, or Count if there is none.
+	OpenCount  int
+	ResolvedAt uint64 // of that resolve, or 0
+	ResolvedBy string // its origin
+
+	// CitedWithdrawn is the origins that are not counted, and have withdrawn all their roots beneath its derivations.
+	// CitedUnchecked says that there were too many of those to read. Neither is in a watch's event, or in an explanation's other findings.
+	CitedWithdrawn int
+	CitedUnchecked bool
+}
+
+func (f Finding) Size() int { return len(f.Subject) + len(f.Body) }
+
+// Threshold is the least numbers that a finding must have.
+type Threshold struct {
+	MinCount, MinCited, MinNodes int
+	Open                         bool // MinCount is of OpenCount, and a resolved finding must have one
+}
+
+// Meets reports whether a finding has a threshold's numbers.
+func (f *Finding) Meets(t Threshold) bool {
+	closed := t.Open && f.ResolvedBy != "" && f.OpenCount == 0
+	return t.CountOf(f) >= t.MinCount && f.Cited >= t.MinCited && f.Nodes >= t.MinNodes && !closed
+}
+
+// CountOf returns the count that the threshold goes by.
+func (t Threshold) CountOf(f *Finding) int {
+	if t.Open {
+		return f.OpenCount
+	}
+	return f.Count
+}
+
+// Witnesses returns the fewest enrolments with a standing claim that can meet the threshold.
+func (t Threshold) Witnesses() int { return max(t.MinCount, t.MinNodes) }
+
+// Within reports whether a finding could meet the threshold, whatever is withdrawn.
+func (t Threshold) Within(s *tally.Sum) bool {
+	return int(s.Own.Size) >= t.Witnesses() && int(s.Cited.Size) >= t.MinCited
+}
+
+// Stage is a finding as it was among the claims below a seq.
+type Stage struct {
+	Number, End uint64
+	Head        tally.Head // as of this moment, whatever the end
+	Dead        bool       // all its claims have been dropped
+	// Step is its last. That of a thinned finding says only that nothing is known.
+	tally.Step
+}
+
+var unknownStep = tally.Step{Sum: tally.Sum{
+	Own: lineage.Origins{Size: math.MaxInt32}, Cited: lineage.Origins{Size: math.MaxInt32}, Last: tally.Moment{At: math.MaxUint64},
+}}
+
+// Latest returns a finding as it stands.
+func (v *View) Latest(finding uint64) (Stage, error) { return v.StageBefore(finding, v.Head.Claims) }
+
+// StageBefore returns a finding as it was among the claims below a seq, which must include its first.
+func (v *View) StageBefore(finding, end uint64) (s Stage, err error) {
+	if c := v.Card; c != nil && c.Finding == finding && c.Whole && end == v.Head.Claims {
+		return Stage{finding, end, c.Head, false, c.Step}, nil
+	}
+	h, err := v.Index.Head(finding)
+	if s = (Stage{finding, end, h, v.WasDropped(h.Speaker), unknownStep}); err != nil || s.Dead || h.Thinned() {
+		return s, err
+	}
+	s.Step, err = v.Index.Step(h.LastStep)
+	for back := 0; err == nil && s.Seq >= end && s.Steps > 1; back++ {
+		previous := s.Previous
+		if back == ReadStep { // a watch that is far behind comes here again and again
+			err = v.WithDossier(&s, func(d *Dossier, n int) error {
+				previous = d.Claims[max(d.below(end), 1)-1].Seq
+				return nil
+			})
+		}
+		if err == nil {
+			s.Step, err = v.Index.Step(previous)
+		}
+	}
+	return s, err
+}
+
+// speakerOf returns a claim that makes a finding's statement.
+func (v *View) speakerOf(finding uint64) (ledger.Held, error) {
+	if !v.WasDropped(finding) {
+		return v.load(finding)
+	}
+	h, err := v.Index.Head(finding)
+	if err != nil {
+		return ledger.Held{}, err
+	}
+	return v.load(h.Speaker)
+}
+
+// Find returns the finding with an id as it stands, or ErrNotFound.
+func (v *View) Find(id *claim.FindingID) (Stage, error) {
+	finding, found, err := v.Index.Find(id)
+	if !found || err != nil {
+		return Stage{}, cmp.Or(err, ErrNotFound)
+	}
+	return v.Latest(finding)
+}
+
+// Summed fills in Count and Nodes if the stage's sum tells them. It does where every
+// claim that can stand does, unless it is revoked.
+func (v *View) Summed(f *Finding, s *Stage, census *counting.Census) (ok bool, err error) {
+	if s.Head.Thinned() || s.Irregular || s.Shared && s.Own.Size > 1 {
+		return false, nil
+	}
+	if enrolment, one := s.Own.Only(); one {
+		if !census.Revoked(enrolment) {
+			f.Count, f.Nodes = 1, 1
+		}
+		f.OpenCount = f.Count
+		shaken := s.Conclusions && v.Tally.MayHaveWithdrawn(census, enrolment)
+		return !shaken && !census.Voided(enrolment, s.First.At, s.Last.At), nil
+	}
+	members, err := v.Index.Graph.Members(s.Own)
+	f.Count, f.Nodes = census.Count(members), census.Nodes(members)
+	f.OpenCount = f.Count
+	if s.Conclusions {
+		for enrolment := range members.All() {
+			if v.Tally.MayHaveWithdrawn(census, enrolment) {
+				return false, err
+			}
+		}
+	}
+	return !census.AnyVoided(members, s.First.At, s.Last.At) && !census.AnyMoved(members), err
+}
+
+// Numbers returns a finding's numbers at a stage. Without span, it may leave FirstAt and LastAt out.
+func (v *View) Numbers(s *Stage, census *counting.Census, span bool) (f Finding, err error) {
+	if !s.Head.Thinned() {
+		f.Claims, f.Relays = int(s.Head.Claims), int(s.Head.Relays)
+	}
+	if f.Cited, err = v.Cited(s, census); err != nil {
+		return f, err
+	}
+	summed, err := v.Summed(&f, s, census)
+	if err != nil || summed && (f.Count == 0 || !span) {
+		return f, err
+	}
+	if summed && !census.Revoked(s.First.By) && !census.Revoked(s.Last.By) {
+		f.FirstAt, f.LastAt = s.First.At, s.Last.At
+		return f, nil
+	}
+	err = v.WithDossier(s, func(d *Dossier, n int) error {
+		if s.Head.Thinned() {
+			f.Claims, f.Relays = d.members, d.relays
+		}
+		r, err := d.reckon(v, s, n, census, span)
+		if err != nil {
+			return err
+		}
+		f.Take(r.Before(s.End), d, census)
+		if span {
+			f.FirstAt, f.LastAt = r.span()
+		}
+		return nil
+	})
+	return f, err
+}
+
+// Take fills in the numbers that a reckoning of a dossier gives.
+func (f *Finding) Take(n counting.Numbers, d *Dossier, census *counting.Census) {
+	f.Count, f.Nodes, f.OpenCount = int(n.Count), int(n.Nodes), int(n.Open)
+	f.ResolvedAt, f.ResolvedBy = 0, ""
+	if n.Resolve != counting.None {
+		resolve := &d.Claims[n.Resolve]
+		f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
+	}
+}
+
+// Describe fills in a finding's statement, with copies, which do not keep the rest of the claim in memory.
+func (v *View) Describe(f *Finding, finding uint64) error {
+	if c := v.Card; c != nil && c.Finding == finding && f.DescribeBy(c) {
+		return nil
+	} else if c := v.entry.Statement(finding); f.DescribeBy(&c) {
+		return nil
+	}
+	first, err := v.speakerOf(finding)
+	if err != nil {
+		return err
+	}
+	if f.ID, f.Subject, f.Verdict = first.Finding(), strings.Clone(first.Subject), strings.Clone(first.Verdict); f.Verdict != "" {
+		return nil
+	}
+	hidden, err := v.hidden()
+	if f.Withheld = hidden.findings[f.ID]; !f.Withheld {
+		f.Body = strings.Clone(first.Body)
+	}
+	return err
+}
+
+// DescribeBy fills in a finding's statement, if its card has it.
+func (f *Finding) DescribeBy(c *tally.Card) (ok bool) {
+	if c.Verdict != "" {
+		f.ID, f.Subject, f.Verdict = claim.FindingOf(c.Subject, c.Verdict, ""), c.Subject, c.Verdict
+	}
+	return c.Verdict != ""
+}
+
+// Holding makes a list's fn from one that takes findings, and is spared whatever their cards tell.
+func (v *View) Holding(fn func(finding uint64) bool) func(*tally.Card) bool {
+	return func(c *tally.Card) bool {
+		v.Card = c
+		defer func() { v.Card = nil }()
+		return fn(c.Finding)
+	}
+}
+
+// WholeFinding returns a finding's statement and all its numbers at a stage.
+func (v *View) WholeFinding(s *Stage) (Finding, error) {
+	f, err := v.Numbers(s, v.Census, true)
+	if err == nil {
+		err = v.Describe(&f, s.Number)
+	}
+	if err == nil {
+		err = v.checkGroundsAt(&f, s)
+	}
+	return f, err
+}
+
+// Witness is one claim by a counted origin.
+type Witness struct {
+	Origin string
+	ID     claim.ID
+}
+
+// Finding returns a finding and a standing claim of each origin in its count, or ErrNotFound.
+func (q *Queries) Finding(id claim.FindingID) (Finding, []Witness, error) {
+	f, witnesses, _, err := q.VersionedFinding(id)
+	return f, witnesses, err
+}
+
+// VersionedFinding is Finding, with the version of the same moment.
+func (q *Queries) VersionedFinding(id claim.FindingID) (Finding, []Witness, Version, error) {
+	return q.readFinding(id, true)
+}
+
+// FindingNumbers is VersionedFinding without the witnesses and the version's ByNode, whose cost grows with the count.
+func (q *Queries) FindingNumbers(id claim.FindingID) (Finding, Version, error) {
+	f, _, version, err := q.readFinding(id, false)
+	return f, version, err
+}
+
+func (q *Queries) readFinding(id claim.FindingID, withWitnesses bool) (f Finding, witnesses []Witness, version Version, err error) {
+	err = q.Read(context.Background(), func(v *View) error {
+		s, err := v.Find(&id)
+		if err == nil {
+			f, err = v.WholeFinding(&s)
+		}
+		if err == nil && withWitnesses {
+			witnesses, err = v.witnessesOf(&s)
+		}
+		if err == nil {
+			version, err = v.version(&s, v.Census, withWitnesses)
+		}
+		return err
+	})
+	return f, witnesses, version, err
+}
+
+// witnessesOf returns each counted origin's standing claim of the lowest id. The caller must not change them.
+func (v *View) witnessesOf(s *Stage) (list []Witness, err error) {
+	err = v.WithReckoning(s, v.Census, func(_ *Dossier, r *Reckoning) (err error) {
+		if r.witnesses == nil || r.witnessed != r.Settled() {
+			r.witnesses, err = v.witnesses(r.Witnesses())
+			r.witnessed = r.Settled()
+		}
+		list = r.witnesses
+		return err
+	})
+	return list, err
+}
+
+// witnesses lists some origins in order of name, each with the id of its claim.
+func (v *View) witnesses(seqs map[uint32]uint64) (_ []Witness, err error) {
+	type placed struct {
+		seq   uint64
+		place int
+	}
+	list, inLogOrder := make([]Witness, len(seqs)), make([]placed, len(seqs))
+	for i, origin := range ByName(v, seqs) {
+		list[i].Origin, inLogOrder[i] = v.Census.Name(origin), placed{seqs[origin], i}
+	}
+	slices.SortFunc(inLogOrder, func(a, b placed) int { return cmp.Compare(a.seq, b.seq) })
+	for _, p := range inLogOrder {
+		if list[p.place].ID, err = v.IDOf(p.seq); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
+
+func ByName[V any](v *View, origins map[uint32]V) []uint32 {
+	return slices.SortedFunc(maps.Keys(origins), func(a, b uint32) int { return strings.Compare(v.Census.Name(a), v.Census.Name(b)) })
+}

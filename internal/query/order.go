@@ -1,0 +1,295 @@
+package query
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// order puts findings newest first, by the births that they had at an epoch. It is the same on all nodes that hold the same claims.
+type order struct {
+	*View
+	epoch uint64
+}
+
+// byBirth calls fn for some findings in order, from a birth on and until it returns false.
+// Now and then the finding is pause, so that a page can end before a long search does.
+type byBirth func(from tally.Birth, fn func(b tally.Birth, finding uint64) bool) error
+
+// pause is no finding, but a place in a list at which a page may end.
+const pause = math.MaxUint64
+
+const (
+	// A list of mostSorted findings is sorted at once. A longer one is picked out of all births, unless
+	// it proves so sparse that a page passes mostSifted of those, and has at most mostNarrow findings.
+	mostSorted, mostSifted = 1024, 16 << 10
+	// Nothing is listed until a sort has ended, so one that takes longer than this is given up.
+	mostSortTime = mostPageTime / 4
+)
+
+// of returns a list's findings in order.
+func (o order) of(l tally.Falling) byBirth {
+	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) error {
+		members, all, err := o.membersOf(l, mostSorted)
+		if !all && err == nil {
+			passed := 0
+			siftErr := o.sifted(l)(from, func(b tally.Birth, finding uint64) bool {
+				if finding != pause {
+					return fn(b, finding)
+				}
+				passed++
+				if passed == mostSifted/betweenPauses {
+					from = b
+					members, all, err = o.membersOf(l, mostNarrow)
+				}
+				return !all && err == nil && fn(b, pause)
+			})
+			err = cmp.Or(err, siftErr)
+		}
+		if !all || err != nil {
+			return err
+		}
+		return o.sorted(members, from, fn)
+	}
+}
+
+// membersOf returns a list's living findings, if it has no more than so many and they are soon read.
+func (o order) membersOf(l tally.Falling, most int) (members []member, all bool, err error) {
+	began, listed := time.Now(), []member(nil)
+	err = l(math.MaxUint64, func(finding uint64) bool {
+		if listed = append(listed, member{Birth: tally.Birth{Finding: finding}}); o.Card != nil && len(listed) <= mostSorted {
+			listed[len(listed)-1].card = new(*o.Card)
+		}
+		return len(listed) <= most && time.Since(began) < mostSortTime
+	})
+	defer func() { o.Card = nil }()
+	for i := 0; err == nil && len(listed) <= most && time.Since(began) < mostSortTime; i++ {
+		if i == len(listed) {
+			return members, true, nil
+		}
+		m, lives := listed[i], false
+		o.Card = m.card
+		if m.Birth, lives, err = o.birthOf(m.Finding); lives {
+			members = append(members, m)
+		}
+		err = cmp.Or(err, o.Pace(i))
+	}
+	return nil, false, err
+}
+
+// member is a finding of a short list, with its card if the list gave one.
+type member struct {
+	tally.Birth
+	card *tally.Card
+}
+
+func (a member) compare(b member) int { return a.Compare(b.Birth) }
+
+// sorted is a byBirth of some members. It reads ids, which take the longest, only as far as they are wanted.
+func (o order) sorted(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+	members = slices.DeleteFunc(members, func(m member) bool { return m.Clock > from.Clock })
+	slices.SortFunc(members, member.compare)
+	more := true
+	give := func(b tally.Birth, finding uint64) bool { more = fn(b, finding); return more }
+	for len(members) > 0 && more && err == nil {
+		n := sort.Search(len(members), func(i int) bool { return members[i].Clock < members[0].Clock })
+		if members[0].Clock < from.Clock {
+			from = tally.Newest
+			from.Clock = members[0].Clock
+		}
+		members, err = members[n:], o.tied(members[:n], from, give)
+	}
+	return err
+}
+
+// tied is sorted for members that were all born at the clock of from. Many are picked out of the births of that clock.
+func (o order) tied(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) error {
+	const mostTied = 128
+	if len(members) > mostTied {
+		findings := make([]uint64, len(members))
+		for i := range members {
+			findings[i] = members[i].Finding
+		}
+		return o.sifted(FallingOf(findings))(from, func(b tally.Birth, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
+	}
+	defer func() { o.Card = nil }()
+	for i := range members {
+		if err := o.identify(&members[i]); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(members, member.compare)
+	for _, m := range members {
+		o.Card = m.card
+		if m.Compare(from) >= 0 && !fn(m.Birth, m.Finding) {
+			break
+		}
+	}
+	return nil
+}
+
+// birthOf returns a finding's birth, whose Start may be left 0.
+func (o order) birthOf(finding uint64) (b tally.Birth, lives bool, err error) {
+	if c := o.Card; c != nil && c.Whole && c.Head.LastStep == finding {
+		return tally.Birth{Clock: c.Step.Clock, Finding: finding}, true, nil
+	}
+	h, err := o.Index.Head(finding)
+	if err != nil || o.WasDropped(h.Speaker) {
+		return b, false, err
+	}
+	clock, err := o.Index.BornAt(finding, &h, o.epoch)
+	return tally.Birth{Clock: clock, Start: h.Start, Finding: finding}, true, err
+}
+
+func (o order) identify(m *member) (err error) {
+	if m.Start == 0 {
+		var f Finding
+		o.Card = m.card
+		err = o.Describe(&f, m.Finding)
+		m.Start = tally.StartOf(&f.ID)
+	}
+	return err
+}
+
+// betweenPauses is how many births a sifting passes between pauses, if it need read no more of its list.
+const betweenPauses = 1024
+
+// sifted returns a list's findings in order, by going over all births.
+func (o order) sifted(l tally.Falling) byBirth {
+	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+		in, passed := membership{list: l, zones: map[uint64]*zone{}}, 0
+		scanErr := o.Index.EachBirth(from, func(b tally.Birth) bool {
+			var listed, read bool
+			if listed, read, err = in.has(b.Finding); listed && err == nil {
+				var now tally.Birth
+				now, listed, err = o.birthOf(b.Finding)
+				listed = listed && now.Clock == b.Clock
+			}
+			switch passed++; {
+			case err != nil:
+				return false
+			case listed:
+				return fn(b, b.Finding)
+			}
+			return !read && passed%betweenPauses != 0 || fn(b, pause)
+		})
+		return cmp.Or(err, scanErr)
+	}
+}
+
+// membership tells which findings a list has. Births come roughly in the order of seqs, so it reads the list a zone at a time.
+type membership struct {
+	list  tally.Falling
+	zones map[uint64]*zone
+}
+
+const zoneSeqs = 8 << 10
+
+type zone [zoneSeqs / 8]byte
+
+// has also reports whether it had to read the list.
+func (m *membership) has(finding uint64) (listed, read bool, err error) {
+	first := finding - finding%zoneSeqs
+	z := m.zones[first]
+	if read = z == nil; read {
+		z = new(zone)
+		m.zones[first] = z
+		err = m.list(first+zoneSeqs-1, func(member uint64) bool {
+			if member >= first {
+				z[member%zoneSeqs/8] |= 1 << (member % 8)
+			}
+			return member > first
+		})
+	}
+	return z[finding%zoneSeqs/8]>>(finding%8)&1 == 1, read, err
+}
+
+// orderKey is a place in an order. Later pages keep to the epoch of the first.
+type orderKey struct {
+	Kind  byte // ofOrder, with which no other list's key starts
+	Epoch uint64
+	tally.Birth
+}
+
+const ofOrder = 0xff
+
+// parseOrderKey returns the start of the present order for an empty key. It also returns what follows the key.
+func (v *View) parseOrderKey(b []byte) (key orderKey, rest []byte, err error) {
+	if len(b) == 0 {
+		return orderKey{ofOrder, tally.Epoch(v.Head.Claims, v.Dropped), tally.Newest}, nil, nil
+	}
+	size, err := binary.Decode(b, binary.BigEndian, &key)
+	if err != nil || key.Kind != ofOrder {
+		return key, nil, ErrBadCursor
+	}
+	return key, b[size:], nil
+}
+
+func appendKey(b []byte, key any) []byte {
+	b, _ = binary.Append(b, binary.BigEndian, key)
+	return b
+}
+
+// newestFirst lists some findings in order.
+func (v *View) newestFirst(l tally.Falling) list {
+	return func(from []byte, fn func([]byte, uint64) bool) error {
+		at, rest, err := v.parseOrderKey(from)
+		if err != nil || len(rest) > 0 {
+			return ErrBadCursor
+		}
+		var key []byte
+		return order{v, at.Epoch}.of(l)(at.Birth, func(b tally.Birth, finding uint64) bool {
+			key = appendKey(key[:0], orderKey{ofOrder, at.Epoch, b})
+			return fn(key, finding)
+		})
+	}
+}
+
+// bySubject lists the findings that could have a prefix, by subject and then newest first.
+func (s *selection) bySubject(from []byte, fn func([]byte, uint64) bool) error {
+	at, first, err := s.parseOrderKey(from)
+	if err != nil {
+		return err
+	}
+	var key []byte
+	var last tally.SubjectEntry // the first of the subject in hand
+	several, more := false, true
+	give := func(b tally.Birth, finding uint64) bool {
+		key = append(appendKey(key[:0], orderKey{ofOrder, at.Epoch, b}), last.Filed()...)
+		more = fn(key, finding)
+		return more
+	}
+	// A subject's findings are listed once it is known that there are several, or that there is only one.
+	listAll := func(from tally.Birth) {
+		several, err = true, order{s.View, at.Epoch}.of(s.withSubject(last.Filed()))(from, give)
+	}
+	listLone := func() {
+		if !several && !last.IsZero() {
+			s.entry = last
+			give(tally.Newest, last.Finding())
+			s.entry = tally.SubjectEntry{}
+		}
+	}
+	listErr := s.eachWithPrefix(s.View, string(first), func(e tally.SubjectEntry) bool {
+		if !e.SameSubject(last) {
+			listLone()
+			if !more {
+				return false
+			} else if last, several = e.Clone(), false; last.Filed() == string(first) {
+				listAll(at.Birth)
+			}
+		} else if !several {
+			listAll(tally.Newest)
+		}
+		return more && err == nil
+	})
+	if err = cmp.Or(err, listErr); err == nil && more {
+		listLone()
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package query
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+const (
+	defaultLimit = 100
+	// A page ends early, with a cursor, after so many candidates, bytes or so much time.
+	mostExamined  = 200_000
+	mostPageBytes = 4 << 20
+	mostPageTime  = 2 * time.Second
+)
+
+// effort bounds the work that goes into one page.
+type effort struct {
+	began    time.Time
+	examined int
+}
+
+func newEffort() effort { return effort{began: time.Now()} }
+
+// spent counts a candidate, and reports whether the page should end before it.
+func (e *effort) spent() bool {
+	e.examined++
+	return e.examined > mostExamined || e.examined > 1 && time.Since(e.began) > mostPageTime
+}
+
+// page returns up to limit of the items that pick makes from a list, and the cursor of the next page.
+func page[T interface{ Size() int }](
+	v *View, after string, limit int, l list, pick func(seq uint64) (item T, ok bool, err error),
+) (items []T, cursor string, err error) {
+	_, from, err := v.parseCursor(after)
+	if err != nil {
+		return nil, "", err
+	}
+	work, bytes := newEffort(), 0
+	listErr := l(from, func(key []byte, seq uint64) bool {
+		full := work.spent()
+		if !full && seq == pause {
+			err = v.Pace(work.examined)
+			return err == nil
+		} else if !full {
+			var item T
+			var ok bool
+			item, ok, err = pick(seq)
+			if err = cmp.Or(err, v.Pace(work.examined)); err != nil || !ok {
+				return err == nil
+			}
+			if full = len(items) == pageLimit(limit) || bytes > mostPageBytes; !full {
+				items, bytes = append(items, item), bytes+item.Size()
+			}
+		}
+		if full {
+			cursor = Token(v.Head, slices.Clone(key)) + "." + hex.EncodeToString(v.opening)
+		}
+		return !full
+	})
+	return items, cursor, cmp.Or(err, listErr)
+}
+
+func pageLimit(limit int) int { return cmp.Or(max(limit, 0), defaultLimit) }
+
+// parseCursor returns a cursor's mark and key. Keys hold seqs, so a cursor is good only in the history that gave it.
+func (v *View) parseCursor(cursor string) (m ledger.Mark, key []byte, err error) {
+	if cursor == "" {
+		return m, nil, nil
+	}
+	cursor, opening, _ := strings.Cut(cursor, ".")
+	m, key, err = v.parseToken(cursor)
+	switch {
+	case !errors.Is(err, ErrGone):
+		return m, key, err
+	case v.Overtaken(m) && opening == hex.EncodeToString(v.opening): // its claim has expired, but seqs change only as a store opens
+		return m, key, nil
+	}
+	return m, nil, ErrBadCursor
+}

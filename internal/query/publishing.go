@@ -1,0 +1,261 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// What a node must know before it signs a claim.
+
+// AcceptedTimes returns those of the accepted claims of a side, withdrawn ones too. For retractions, it reads only memory if the
+// origin has never made one. For statements in an unknown finding, it reads all the claims whose clocks are not below From.
+func (q *Queries) AcceptedTimes(side pool.Side) (times []uint64, err error) {
+	err = q.Source.Read(func(p tally.Pinned) error {
+		if side.Retractions && !p.State.HasRetracted(side.Origin) {
+			return nil
+		}
+		v := q.ViewOf(context.Background(), p)
+		if side.Finding == (claim.FindingID{}) && !side.Retractions {
+			times, err = v.timesAnywhere(&side)
+			return err
+		}
+		finding, found, err := v.Index.Find(&side.Finding)
+		switch {
+		case !found || err != nil:
+		case side.Retractions:
+			times, err = v.Index.RetractionTimes(p.State, side.Origin, finding, side.From)
+		default:
+			times, err = v.timesIn(finding, &side)
+		}
+		return err
+	})
+	return times, err
+}
+
+func (v *View) timesIn(finding uint64, side *pool.Side) (times []uint64, err error) {
+	s, err := v.Latest(finding)
+	if err != nil {
+		return nil, err
+	}
+	err = v.WithDossier(&s, func(d *Dossier, n int) (err error) {
+		for i := 0; i < n && err == nil; i++ {
+			times = v.appendTime(times, &d.Claims[i], side, &err)
+		}
+		return err
+	})
+	return times, err
+}
+
+func (v *View) timesAnywhere(side *pool.Side) (times []uint64, err error) {
+	from := claim.MakeID(side.From, [sha256.Size]byte{})
+	scanErr := v.Scan(from[:], nil, func(_ []byte, seq uint64) bool {
+		var r tally.Row
+		if r, err = v.Index.Row(seq); err != nil || !r.States() || v.Census.Name(r.Signer) != side.Origin {
+			return err == nil
+		}
+		var s tally.Step
+		s, err = v.Index.StepOf(&r)
+		times = v.appendTime(times, &s.Claim, side, &err)
+		return err == nil
+	})
+	return slices.DeleteFunc(times, func(time uint64) bool { return time > side.Believed }), cmp.Or(err, scanErr)
+}
+
+// appendTime appends a claim's, if it is one of a side's statements. It leaves any error in *err.
+func (v *View) appendTime(times []uint64, c *counting.Claim, side *pool.Side, err *error) []uint64 {
+	time := c.Clock
+	if time < side.From || !c.States() || v.Census.Name(c.Enrolment) != side.Origin {
+		return times
+	}
+	if side.OwnTimes && time > c.At && !c.Observes() {
+		time = v.ownTime(err)(c)
+	}
+	if time < side.From {
+		return times
+	}
+	return append(times, time)
+}
+
+// PendingTimes is AcceptedTimes for pending claims. It reads only memory.
+func (q *Queries) PendingTimes(side pool.Side) []uint64 { return q.pool.Times(side) }
+
+// Withdrawn returns the first of an origin's claims in a finding that a new one with a key would
+// repeat: one that is voided or retracted, and has that as its key, its run or its report.
+func (q *Queries) Withdrawn(origin string, id claim.FindingID, key claim.Digest) (held ledger.Held, found bool, err error) {
+	err = q.Source.Read(func(p tally.Pinned) error {
+		if !p.State.HasRetracted(origin) && !p.State.Census.HasVoidsOf(origin) {
+			return nil
+		}
+		w := q.ViewOf(context.Background(), p).Withdrawals()
+		finding, known, err := w.Index.Find(&id)
+		if !known || err != nil {
+			return err
+		}
+		if err := w.turnTo(origin, finding); err != nil {
+			return err
+		}
+		first, err := w.firstToSpend(key)
+		if found = first != nil && err == nil; found {
+			held, err = w.Load(first.Seq)
+		}
+		return err
+	})
+	return held, found, err
+}
+
+// FindingStatedBy returns the finding of an observation or a derivation, pending or not, or else zero.
+func (q *Queries) FindingStatedBy(id claim.ID) (none claim.FindingID, err error) {
+	stated := func(c *claim.Claim) claim.FindingID {
+		if !c.Kind.States() {
+			return none
+		}
+		return c.Finding()
+	}
+	if w, err := q.pool.Find(&id); err != nil {
+		return none, err
+	} else if w != nil {
+		return stated(&w.Claim), nil
+	}
+	return Answer(context.Background(), q, func(v *View) (claim.FindingID, error) {
+		seq, held, err := v.SeqOf(&id)
+		if !held || err != nil {
+			return none, err
+		}
+		h, err := v.Load(seq)
+		return stated(&h.Claim), err
+	})
+}
+
+// ResolveParent returns the parent for a resolve that names only a finding, or ErrNotFound. That is the parent of the
+// origin's resolve with the same time and body, if there is one, and else the first claim that this store accepted there.
+func (q *Queries) ResolveParent(origin string, id claim.FindingID, at uint64, body string) (claim.ID, error) {
+	return Answer(context.Background(), q, func(v *View) (parent claim.ID, err error) {
+		s, err := v.Find(&id)
+		if err != nil {
+			return parent, err
+		}
+		err = v.WithDossier(&s, func(d *Dossier, n int) (err error) {
+			for _, c := range d.Claims[:n] {
+				if c.Role != counting.Resolution || c.At != at || v.Census.Name(c.Enrolment) != origin {
+					continue
+				}
+				if h, err := v.Load(c.Seq); err != nil {
+					return err
+				} else if h.Body == body {
+					parent = h.Parents[0]
+					return nil
+				}
+			}
+			parent, err = v.IDOf(d.Claims[0].Seq)
+			return err
+		})
+		return parent, err
+	})
+}
+
+// Ties reports whether another origin has a claim in a finding with both a run and a clock.
+func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint64) (tied bool, err error) {
+	err = q.Read(context.Background(), func(v *View) error {
+		finding, found, err := v.Index.Find(&id)
+		if !found || err != nil {
+			return err
+		}
+		s, err := v.Latest(finding)
+		if err != nil || clock < s.First.At || clock > s.Last.At || s.Own.Size == 1 && v.Census.Name(s.First.By) == origin {
+			return err
+		}
+		if used, err := v.Index.MayHaveRun(finding, &s.Head, &s.Step, run); !used || err != nil {
+			return err
+		}
+		return v.WithDossier(&s, func(d *Dossier, n int) error {
+			number, known := d.runs.numbers[claim.DigestOf(run)]
+			tied = known && slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool {
+				return c.Clock == clock && (c.Run == number || c.Report == number) && v.Census.Name(c.Enrolment) != origin
+			})
+			return nil
+		})
+	})
+	return tied, err
+}
+
+// ShareReport reports whether some origins gave an observation's run before it, and all of them gave a report as a run too.
+func (q *Queries) ShareReport(id claim.ID, report claim.Digest) (shared bool, err error) {
+	err = q.Read(context.Background(), func(v *View) error {
+		row, err := v.RowOf(&id)
+		if err != nil {
+			return err
+		}
+		s, err := v.Latest(row.Finding)
+		if err != nil {
+			return err
+		}
+		return v.withFateOf(&s, row.Seq, func(v *View, d *Dossier, r *Reckoning, i int) (err error) {
+			var named, reported lineage.Set
+			order := v.Order(&err)
+			for j := range r.Len() {
+				switch c := &d.Claims[j]; {
+				case !c.Observes() || c.Run == 0 || !r.Fate(j).Live() || order(c, &d.Claims[i]) >= 0:
+				case c.Run == d.Claims[i].Run:
+					named.Add(v.Census.Origin(c.Enrolment))
+				case c.Run == d.runs.numbers[report]:
+					reported.Add(v.Census.Origin(c.Enrolment))
+				}
+			}
+			shared = named.Len() > 0 && !slices.ContainsFunc(slices.Collect(named.All()), func(origin uint32) bool { return !reported.Has(origin) })
+			return err
+		})
+	})
+	return shared, err
+}
+
+// AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.
+func (q *Queries) AnyRetraction(ids []claim.ID) (index int, err error) {
+	return Answer(context.Background(), q, func(v *View) (int, error) {
+		for i := 0; i < len(ids) && v.Tally.AnyRetracted(); i++ {
+			seq, held, err := v.SeqOf(&ids[i])
+			if err != nil {
+				return -1, err
+			} else if !held {
+				continue
+			}
+			if r, err := v.Index.Row(seq); err != nil || r.Kind == claim.Retract || r.Kind == claim.Resolve {
+				return i, err
+			}
+		}
+		return -1, nil
+	})
+}
+
+// HasFinding reports whether any accepted claim makes a statement.
+func (q *Queries) HasFinding(id claim.FindingID) (bool, error) {
+	return Answer(context.Background(), q, func(v *View) (bool, error) {
+		_, found, err := v.Index.Find(&id)
+		return found, err
+	})
+}
+
+// Statement returns the text that a claim must have to join a finding, as it is
+// spelt there and even if it is withheld, or ErrNotFound.
+func (q *Queries) Statement(id claim.FindingID) (subject, verdict, body string, err error) {
+	err = q.Read(context.Background(), func(v *View) error {
+		finding, found, err := v.Index.Find(&id)
+		if !found || err != nil {
+			return cmp.Or(err, ErrNotFound)
+		}
+		first, err := v.speakerOf(finding)
+		if subject, verdict = first.Subject, first.Verdict; verdict == "" {
+			body = first.Body
+		}
+		return err
+	})
+	return subject, verdict, body, err
+}

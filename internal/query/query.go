@@ -1,0 +1,184 @@
+// Package query answers questions about a store. Each is answered from one
+// unchanging moment of it, and none holds up the writer.
+// Packages explain and watch are built on its View.
+package query
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/query/search"
+	"tallowreach.example/echomem/internal/store/arrivals"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Errors of a read.
+var (
+	ErrNotFound  = errors.New("not held here")
+	ErrPending   = errors.New("still waiting for an ancestor")
+	ErrBadCursor = errors.New("not a position that this store gave out")
+	ErrGone      = ledger.ErrGone
+)
+
+// Source is the store, as queries see it.
+type Source interface {
+	// Read calls fn with the newest moment. An error that shows damage takes the store out of service.
+	Read(fn func(tally.Pinned) error) error
+	// Pin returns the newest moment, which can be read until unpin is called.
+	Pin() (p tally.Pinned, unpin func())
+	// Unwritable returns why the store cannot write, or nil.
+	Unwritable() error
+	// Parts returns what is read beside a moment. A block leaves the pool only after a moment that holds it is published.
+	Parts() (*pool.Pool, tally.Signers, *tally.Meter, *arrivals.Timeline)
+}
+
+// Queries reads a store. It is safe for concurrent use.
+type Queries struct {
+	// Arrivals says when claims were accepted.
+	Arrivals *arrivals.Timeline
+
+	Source  Source
+	pool    *pool.Pool
+	Signers tally.Signers
+	meter   *tally.Meter
+	opening []byte // differs each time that a store is opened
+
+	// What readers work out for each other. The writer knows nothing of these.
+	dossiers    dossiers
+	chains      chains
+	filters     search.Filters
+	withholding withholding
+	touched     touched
+}
+
+// New returns the queries of a store. They keep caches, so a node makes one.
+func New(source Source) *Queries {
+	waiting, signers, meter, timeline := source.Parts()
+	return &Queries{Arrivals: timeline, Source: source, pool: waiting, Signers: signers, meter: meter, opening: binary.BigEndian.AppendUint64(nil, rand.Uint64())}
+}
+
+// View reads one moment for one request.
+type View struct {
+	ledger.Reader
+	*Queries
+	Ctx    context.Context
+	Index  tally.Index
+	Tally  *tally.State
+	Census *counting.Census            // the state's
+	past   map[uint64]*counting.Census // the same, as it was after so many withdrawals
+	Stale  <-chan struct{}
+
+	loaded    ledger.Held // the last that load read
+	loadedSeq uint64
+	Card      *tally.Card            // of the finding in hand, if its list came with cards
+	entry     tally.SubjectEntry     // likewise
+	judged    map[claim.ID]judgement // beforehand
+	ahead     retractionsAhead
+	Followed  Stage // the last that a watch came to
+	// private is the last dossier that was not worth keeping for others.
+	private   *Dossier
+	privateOf uint64
+}
+
+func (q *Queries) ViewOf(ctx context.Context, p tally.Pinned) *View {
+	return &View{Reader: p.Ledger.Reader(), Queries: q, Ctx: ctx, Index: tally.Read(p), Tally: p.State, Census: &p.State.Census, Stale: p.Stale}
+}
+
+func (q *Queries) Read(ctx context.Context, fn func(*View) error) error {
+	return q.Source.Read(func(p tally.Pinned) error { return fn(q.ViewOf(ctx, p)) })
+}
+
+// Answer is read for a function that gives a value.
+func Answer[T any](ctx context.Context, q *Queries, fn func(*View) (T, error)) (value T, err error) {
+	err = q.Read(ctx, func(v *View) (err error) { value, err = fn(v); return err })
+	return value, err
+}
+
+// ReadStep is how many claims a long read takes between looks at its context.
+const ReadStep = 256
+
+// Pace returns the context's error, if any, at every readStep-th call of a loop.
+func (v *View) Pace(i int) error {
+	if i%ReadStep != ReadStep-1 {
+		return nil
+	}
+	return v.Ctx.Err()
+}
+
+// Count returns the distinct, unrevoked origins in a set.
+func (v *View) Count(set lineage.Origins, census *counting.Census) (int, error) {
+	if census.Plain() {
+		return int(set.Size), nil
+	}
+	if enrolment, ok := set.Only(); ok && census.Revoked(enrolment) {
+		return 0, nil
+	} else if ok {
+		return 1, nil
+	}
+	members, err := v.Index.Graph.Members(set)
+	return census.Count(members), err
+}
+
+// load is Load, but reads a claim that is asked for twice running only once.
+func (v *View) load(seq uint64) (ledger.Held, error) {
+	if v.loaded.Kind == 0 || v.loadedSeq != seq {
+		h, err := v.Load(seq)
+		if err != nil {
+			return h, err
+		}
+		v.loaded, v.loadedSeq = h, seq
+	}
+	return v.loaded, nil
+}
+
+func (v *View) IDOf(seq uint64) (claim.ID, error) {
+	brief, err := v.Brief(seq)
+	return brief.ID, err
+}
+
+// Token spells a cursor or an event id: a mark and what follows it.
+func Token(m ledger.Mark, rest []byte) string {
+	return string(AppendToken(make([]byte, 0, 96), m, rest))
+}
+
+func AppendToken(b []byte, m ledger.Mark, rest []byte) []byte {
+	return base64.RawURLEncoding.AppendEncode(b, append(m.Append(make([]byte, 0, 64)), rest...))
+}
+
+// Resume is parseToken for a stream. It is also ErrGone if claims that the stream would have gone on to have been dropped.
+func (v *View) Resume(token string) (m ledger.Mark, rest []byte, err error) {
+	m, rest, err = v.parseToken(token)
+	if err == nil && m.Claims > 0 && v.HasGapAfter(m) {
+		err = ErrGone
+	}
+	return m, rest, err
+}
+
+// HasGapAfter reports whether any claim after a mark has been dropped.
+func (v *View) HasGapAfter(m ledger.Mark) bool {
+	return v.Held()-v.HeldBefore(m.Claims) != v.Head.Claims-m.Claims
+}
+
+// Overtaken reports whether a stream is so far behind that the index has lost its place.
+func (v *View) Overtaken(m ledger.Mark) bool { return m.Claims < v.First() && !v.HasMark(m.Claims) }
+
+// parseToken undoes token. A mark that this store's history does not pass through is ErrGone.
+func (v *View) parseToken(token string) (m ledger.Mark, rest []byte, err error) {
+	b, err := base64.RawURLEncoding.DecodeString(token)
+	m, rest, ok := ledger.ParseMark(b)
+	if err != nil || !ok {
+		return m, nil, ErrBadCursor
+	}
+	if ok, err = v.Knows(m); err == nil && !ok {
+		err = ErrGone
+	}
+	return m, rest, err
+}

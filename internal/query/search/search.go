@@ -1,0 +1,98 @@
+// Package search finds the subjects that hold some words, in the blocks of the index's catalogue.
+package search
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Words is the words that a subject must hold.
+type Words struct {
+	words  [][]byte // folded, longest first
+	probes []uint32 // that a block's filter must have
+	// ID is the text, if it could be the start of a finding's id or of a claim's hash.
+	// named is the findings that it then names, in ascending order.
+	ID    string
+	Named []uint64
+}
+
+// Fewer digits than these would name too many findings to tell any, and would crowd out words such as "db".
+const leastIDDigits, LeastHashDigits = 4, 8
+
+// Parse reads a search as it was typed.
+func Parse(text string) (s Words) {
+	s.words = bytes.Fields(fold(text))
+	slices.SortStableFunc(s.words, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
+	for _, word := range s.words {
+		eachProbe(word, func(probe uint32) { s.probes = append(s.probes, probe) })
+	}
+	if len(s.words) == 1 && len(s.words[0]) >= leastIDDigits && strings.Trim(string(s.words[0]), "0123456789abcdef") == "" {
+		s.ID = string(s.words[0])
+	}
+	return s
+}
+
+func fold(text string) []byte { return tally.AppendFolded(nil, []byte(claim.NormalSubject(text))) }
+
+func (s *Words) Wanted() bool { return len(s.words) > 0 }
+
+func (s *Words) Matches(subject string, finding uint64) bool {
+	return !s.Wanted() || s.holds(fold(subject)) || slices.Contains(s.Named, finding)
+}
+
+func (s *Words) holds(folded []byte) bool {
+	for _, word := range s.words {
+		if !bytes.Contains(folded, word) {
+			return false
+		}
+	}
+	return true
+}
+
+// InBlocks returns the matches in some blocks. It leaves a core to the rest of the node.
+func (s *Words) InBlocks(ix tally.Index, kept *Filters, blocks []uint64) (found []uint64, err error) {
+	const blocksForAWorker, mostWorkers = 32, 8
+	wanted := kept.passing(blocks, s.probes)
+	var mu sync.Mutex
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(len(wanted), max(1, min(len(wanted)/blocksForAWorker, runtime.GOMAXPROCS(0)-1, mostWorkers))) {
+		workers.Go(func() {
+			buffer := make([]byte, tally.MostBlock)
+			var own []uint64
+			var readErr error
+			for i := int(next.Add(1) - 1); i < len(wanted) && readErr == nil; i = int(next.Add(1) - 1) {
+				var b tally.Block
+				if b, readErr = ix.Block(wanted[i].block, buffer); readErr == nil && wanted[i].unfiltered && ix.Closed(wanted[i].block) {
+					kept.keep(wanted[i].block, filterOf(b))
+				}
+				own = s.appendMatches(own, b)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			found, err = append(found, own...), cmp.Or(err, readErr)
+		})
+	}
+	workers.Wait()
+	return found, err
+}
+
+func (s *Words) appendMatches(found []uint64, b tally.Block) []uint64 {
+	if !s.holds(b) {
+		return found
+	}
+	for l := range b.All {
+		if s.holds(l.Subject()) {
+			found = append(found, l.Finding())
+		}
+	}
+	return found
+}

@@ -1,0 +1,40 @@
+package query
+
+import (
+	"context"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Survey answers what a collector must know to choose the claims that stay, at one
+// moment. It is not safe for concurrent use.
+type Survey struct {
+	*tally.Index
+	v *View
+}
+
+// Survey returns the survey of a moment, which is good as long as that is.
+func (q *Queries) Survey(p tally.Pinned) *Survey {
+	v := q.ViewOf(context.Background(), p)
+	return &Survey{Index: &v.Index, v: v}
+}
+
+// Census returns what the records say of the enrolments.
+func (s *Survey) Census() *counting.Census { return s.v.Census }
+
+// Order compares claims by id. It leaves any error in *err.
+func (s *Survey) Order(err *error) counting.Order { return s.v.Order(err) }
+
+// ShakenBy returns the findings of the conclusions that may rest on what a retraction withdraws, in no order.
+func (s *Survey) ShakenBy(retraction *tally.Row) ([]uint64, error) { return s.v.ShakenBy(retraction) }
+
+// CountAtLeast reports whether a finding has at least a count, which must be above 0.
+func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
+	at, err := s.v.Latest(finding)
+	if err != nil || at.Dead || int(at.Own.Size) < count {
+		return false, err
+	}
+	f, err := s.v.Numbers(&at, s.v.Census, false)
+	return f.Count >= count, err
+}

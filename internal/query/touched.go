@@ -1,0 +1,84 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// touchedBy returns, in order, the findings of the claims that a later census covers and an earlier one does not, and
+// those of the conclusions that may rest on them. It also returns how many of the claims are observations or derivations.
+func (v *View) touchedBy(before, after *counting.Census) (findings []uint64, statements int, err error) {
+	for enrolment := range uint32(after.Len()) {
+		if before.Revoked(enrolment) || !before.Differs(after, enrolment) {
+			continue
+		}
+		revoked, read := after.Revoked(enrolment), 0
+		var shaken counting.Trace
+		listErr := v.Index.EachBy(enrolment, 0, func(seq uint64) bool {
+			r, rowErr := v.Index.Row(seq)
+			read++
+			// A voided statement still spends its names, until it is revoked.
+			covered := before.Voided(enrolment, r.At, r.At)
+			if r.Role != counting.Bystander && (revoked && (!covered || r.MayHaveKey() || r.HasRun()) || !covered && after.Voided(enrolment, r.At, r.At)) {
+				findings, shaken = append(findings, r.Finding), shaken.Join(counting.TraceOf(r.Finding, false))
+				if r.States() && !covered {
+					statements++
+				}
+			}
+			err = cmp.Or(rowErr, v.Pace(read))
+			return err == nil
+		})
+		if err = cmp.Or(err, listErr); err == nil && shaken != 0 {
+			findings, err = v.Index.AppendResting(findings, after.Enrolments(after.Name(enrolment)), 0, v.Head.Claims, shaken.MayMeet)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	slices.Sort(findings)
+	return slices.Compact(findings), statements, nil
+}
+
+// ShakenBy returns the findings of the earlier conclusions that may rest on what a retraction withdraws, in no order.
+func (v *View) ShakenBy(retraction *tally.Row) ([]uint64, error) {
+	enrolments := []uint32{retraction.Signer}
+	if v.Census.Special(retraction.Signer) {
+		enrolments = v.Census.Enrolments(v.Census.Name(retraction.Signer))
+	}
+	return v.Index.AppendResting(nil, enrolments, retraction.Finding, retraction.Seq, func(t counting.Trace) bool { return t.MayRestOn(retraction.Finding) })
+}
+
+// touched is the findings that the latest records touch, which every watch asks for.
+type touched struct {
+	mu     sync.Mutex
+	recent []touch
+}
+
+type touch struct {
+	before, after RecordsMark
+	claims        uint64 // among so many
+	findings      tally.Falling
+}
+
+// TouchedBetween lists the findings whose count, among so many claims, the records between two marks could change.
+func (v *View) TouchedBetween(before, after RecordsMark, claims uint64) (tally.Falling, error) {
+	const mostKept = 4
+	c := &v.touched
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.recent {
+		if t.before == before && t.after == after && t.claims >= claims {
+			return t.findings, nil
+		}
+	}
+	findings, _, err := v.touchedBy(v.Heeding(before), v.Heeding(after))
+	if err != nil {
+		return nil, err
+	}
+	c.recent = slices.Insert(c.recent[:min(len(c.recent), mostKept-1)], 0, touch{before, after, v.Head.Claims, FallingOf(findings)})
+	return c.recent[0].findings, nil
+}

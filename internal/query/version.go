@@ -1,0 +1,80 @@
+package query
+
+import (
+	"maps"
+
+	"tallowreach.example/echomem/internal/counting"
+)
+
+// Version sums up what a finding's numbers rest on. Nodes that hold the same give the same,
+// and whatever a node learns can only raise Steps, Latest and Records, until claims expire.
+type Version struct {
+	// Steps counts its claims that can bear on the numbers, and once more each conclusion that is
+	// withdrawn, which a retraction in another finding can bring about.
+	Steps            int
+	Earliest, Latest uint64 // the clocks of those claims
+	Records          uint64 // the lab's revocations and voids
+	// ByNode divides those claims by the node on which they were signed. The sides of a split
+	// may have the same totals, but each is ahead of the other in the claims of its own nodes.
+	ByNode map[string]Share
+}
+
+// Share is the number and the greatest clock of some of a finding's claims.
+type Share struct {
+	Steps  int
+	Latest uint64
+}
+
+// clockSpan is the least and the greatest clock among the first so many claims of a dossier, and each node's share of them.
+type clockSpan struct {
+	claims           int
+	earliest, latest uint64
+	byNode           map[string]Share
+}
+
+func (c *clockSpan) cover(claims []counting.Claim, census *counting.Census) {
+	if _, unknown := c.byNode[""]; unknown || c.claims == 0 || c.claims > len(claims) { // an enrolment may be known by now
+		*c = clockSpan{byNode: map[string]Share{}}
+	}
+	for ; c.claims < len(claims); c.claims++ {
+		clock, node := claims[c.claims].Clock, census.Node(claims[c.claims].Enrolment)
+		c.byNode[node] = Share{c.byNode[node].Steps + 1, max(c.byNode[node].Latest, clock)}
+		c.latest = max(c.latest, clock)
+		if c.claims == 0 || clock < c.earliest {
+			c.earliest = clock
+		}
+	}
+}
+
+// VersionAt returns a finding's version at a stage.
+func (v *View) VersionAt(s *Stage, census *counting.Census) (Version, error) {
+	return v.version(s, census, true)
+}
+
+// version is versionAt, but may leave out ByNode.
+func (v *View) version(s *Stage, census *counting.Census, byNode bool) (version Version, err error) {
+	if byNode && s.Steps == 1 && !s.Conclusions { // most findings
+		return Version{1, s.Clock, s.Clock, census.Heeded(), map[string]Share{census.Node(s.Enrolment): {1, s.Clock}}}, nil
+	}
+	err = v.WithDossier(s, func(d *Dossier, n int) error {
+		d.clocks.cover(d.Claims[:n], census)
+		version = Version{Steps: n, Earliest: d.clocks.earliest, Latest: d.clocks.latest, Records: census.Heeded()}
+		if byNode {
+			version.ByNode = maps.Clone(d.clocks.byNode)
+		}
+		if !s.Conclusions && !s.Head.Thinned() {
+			return nil
+		}
+		r, err := d.reckon(v, s, n, census, true)
+		if err != nil {
+			return err
+		}
+		for i, fate := range r.AllFates()[:n] {
+			if d.Claims[i].Trace != 0 && !fate.Live() {
+				version.Steps++
+			}
+		}
+		return nil
+	})
+	return version, err
+}

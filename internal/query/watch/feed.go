@@ -1,0 +1,92 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// FeedEvent says that a claim was accepted here.
+type FeedEvent struct {
+	ID    claim.ID
+	Count int
+	after feedPosition
+}
+
+// feedPosition is how far a feed has got, and the seq at which it began.
+type feedPosition struct {
+	ledger.Mark
+	began uint64
+}
+
+// beganTag comes before began in an event id. One without it is of a feed that begins there.
+const beganTag = 'f'
+
+func (p *feedPosition) appendToken(b []byte) []byte {
+	if p.began == p.Claims {
+		return query.AppendToken(b, p.Mark, nil)
+	}
+	rest := [1 + binary.MaxVarintLen64]byte{beganTag}
+	return query.AppendToken(b, p.Mark, binary.AppendUvarint(rest[:1], p.began))
+}
+
+func feedPositionOf(m ledger.Mark, rest []byte) feedPosition {
+	if len(rest) > 1 && rest[0] == beganTag {
+		if began, n := binary.Uvarint(rest[1:]); n == len(rest)-1 {
+			return feedPosition{m, min(began, m.Claims)}
+		}
+	}
+	return feedPosition{m, m.Claims}
+}
+
+// AppendEventID appends the id from which a feed goes on after this event.
+func (e *FeedEvent) AppendEventID(b []byte) []byte { return e.after.appendToken(b) }
+
+// Feed follows the order of acceptance. It passes over a claim that it has shown, if that is dropped and accepted again.
+type Feed struct {
+	stream[FeedEvent]
+	at feedPosition
+}
+
+// Feed starts a feed after an event or, for "", from now. An event of a history
+// that the store does not have is ErrGone.
+func (s *Streams) Feed(lastEventID string) (*Feed, error) {
+	f := new(Feed)
+	f.stream = stream[FeedEvent]{queries: s.queries, advance: f.follow}
+	return f, s.queries.Read(context.Background(), func(v *query.View) (err error) {
+		mark, rest := v.Head, []byte(nil)
+		if lastEventID != "" {
+			mark, rest, err = v.Resume(lastEventID)
+		}
+		f.at = feedPositionOf(mark, rest)
+		return err
+	})
+}
+
+// Position returns the event id from which a feed would go on as this one will.
+func (f *Feed) Position() string { return string(f.at.appendToken(nil)) }
+
+func (f *Feed) follow(v *query.View) (events []FeedEvent, idle bool, err error) {
+	const most = 1024
+	if v.HasGapAfter(f.at.Mark) {
+		return nil, false, query.ErrGone
+	}
+	end := min(v.Head.Claims, f.at.Claims+most)
+	events = make([]FeedEvent, 0, min(most, end-f.at.Claims))
+	rowErr := v.Index.EachRow(f.at.Claims, end, func(r *tally.Row) bool {
+		brief, briefErr := v.Brief(r.Seq)
+		count, countErr := v.Count(r.Origins, v.Census)
+		former, returned, formerErr := v.Former(brief.ID, r.Seq)
+		f.at.Mark, err = ledger.Mark{Claims: r.Seq + 1, Stamp: brief.Stamp}, cmp.Or(briefErr, countErr, formerErr)
+		if !returned || former < f.at.began {
+			events = append(events, FeedEvent{brief.ID, count, f.at})
+		}
+		return err == nil
+	})
+	return events, end == v.Head.Claims, cmp.Or(err, rowErr)
+}

@@ -1,0 +1,84 @@
+package watch
+
+import (
+	"encoding/binary"
+
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/ledger"
+)
+
+// position says what a reader has been told: the findings as they are among
+// the claims up to a mark, under some records. While a scan is under way, that is
+// true only of the findings from below on; the older are as they were before the scan.
+type position struct {
+	ledger.Mark
+	records query.RecordsMark
+	scan    scanKind
+	before  query.RecordsMark // of a scanOfRecords
+	below   uint64
+	dropped uint64 // how many claims the store had dropped
+}
+
+type scanKind uint64
+
+const (
+	noScan         scanKind = iota
+	scanOfStanding          // the reader had been told nothing
+	scanOfRecords           // revocations or voids have arrived
+	scanOfDrop              // the next drop has come
+	scanOfRoots             // the last claim is a retraction, which may have withdrawn the roots of conclusions
+)
+
+// means reports whether the position's records are the same here and now.
+func means(v *query.View, p *position) bool {
+	now, ok := v.RecordsMark(p.records.Withdrawals)
+	before, okBefore := v.RecordsMark(p.before.Withdrawals)
+	return ok && now == p.records && (p.scan != scanOfRecords || okBefore && before == p.before)
+}
+
+// canPlace reports whether it is known where among the claims the records after a mark came.
+func canPlace(v *query.View, m query.RecordsMark) (exact bool) {
+	if exact = m.Withdrawals == v.Census.Heeded(); !exact {
+		_, exact = v.Tally.Arrivals.After(m.Withdrawals)
+	}
+	return exact
+}
+
+func (p *position) fields() []*uint64 {
+	return []*uint64{&p.records.Withdrawals, &p.records.Stamp, (*uint64)(&p.scan), &p.before.Withdrawals, &p.before.Stamp, &p.below, &p.dropped}
+}
+
+func (p *position) token() string {
+	b := make([]byte, 0, 64)
+	for _, field := range p.fields() {
+		b = binary.AppendUvarint(b, *field)
+	}
+	return query.Token(p.Mark, b)
+}
+
+func parsePosition(v *query.View, token string) (p position, err error) {
+	var b []byte
+	if p.Mark, b, err = v.Resume(token); err != nil {
+		return p, err
+	}
+	for i, field := range p.fields() {
+		if i > 0 && len(b) == 0 { // an earlier release had fewer fields, and its readers know to start afresh
+			return p, query.ErrGone
+		}
+		var size int
+		if *field, size = binary.Uvarint(b); size <= 0 {
+			return p, query.ErrBadCursor
+		}
+		b = b[size:]
+	}
+	switch {
+	case p.scan > scanOfRoots || p.below > p.Claims:
+		return p, query.ErrBadCursor
+	case p.Claims == 0 && (p.dropped != v.Dropped || !means(v, &p) || !canPlace(v, p.records)): // nothing was told, under whatever records
+		p = position{dropped: v.Dropped}
+		p.records, _ = v.RecordsMark(v.Census.Heeded())
+	case !means(v, &p):
+		return p, query.ErrGone
+	}
+	return p, nil
+}
