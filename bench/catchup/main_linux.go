@@ -33,6 +33,7 @@ var (
 	agents   = flag.Int("agents", 4000, "agents in the lab")
 	claims   = flag.Int("claims", 1_000_000, "claims to refill")
 	seed     = flag.Uint64("seed", 1, "seed of the traffic")
+	text     = flag.String("text", load.Defaults().Text, load.TextUsage)
 	cores    = flag.String("cores", "1,8", "the refilling node's cores, for each refill")
 	together = flag.Int("together", 1, "nodes that refill at once under load, each on the last of -cores")
 	compress = flag.Bool("compress", false, "turn on the compress setting of the node that refills alone")
@@ -60,6 +61,7 @@ func run() (err error) {
 		return err
 	}
 	opts := load.Defaults()
+	opts.Text = *text
 	opts.Seed, opts.Preload, opts.Duration, opts.Findings = *seed, *claims, 5*time.Second, *findings
 	if err := underLoad(ctx, lab, opts, "no refill"); err != nil {
 		return err

@@ -42,6 +42,7 @@ func main() {
 	flag.DurationVar(&policy.Step, "step", time.Second, "the policy's step")
 	flag.Float64Var(&opts.Rate, "rate", opts.Rate, "claims a second")
 	flag.IntVar(&opts.Batch, "batch", opts.Batch, "claims in each request")
+	flag.StringVar(&opts.Text, "text", opts.Text, load.TextUsage)
 	flag.Uint64Var(&opts.Seed, "seed", opts.Seed, "seed of the traffic")
 	nodes := flag.Int("nodes", 16, "nodes in the lab")
 	times := flag.Int("times", 11, "how many times as many claims to take in as are retained")

@@ -28,6 +28,7 @@ func main() {
 	flag.Float64Var(&opts.Rate, "rate", 500, "claims a second, at every size")
 	flag.DurationVar(&opts.Duration, "duration", opts.Duration, "timed traffic at each size")
 	flag.DurationVar(&opts.Warmup, "warmup", 30*time.Second, "untimed traffic first, rising to the full rate")
+	flag.StringVar(&opts.Text, "text", opts.Text, load.TextUsage)
 	flag.Uint64Var(&opts.Seed, "seed", opts.Seed, "seed of the traffic")
 	sizes := flag.String("nodes", "10,100,400,1000", "the sizes")
 	binary := flag.String("echomem", "bin/echomem", "the echomem program")

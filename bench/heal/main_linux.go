@@ -37,6 +37,7 @@ var (
 	live     = flag.Duration("live", time.Minute, "how long the load goes on after the split has ended")
 	rate     = flag.Float64("rate", load.Defaults().Rate, "claims a second of that load; 0 for none")
 	seed     = flag.Uint64("seed", 1, "seed of the traffic")
+	text     = flag.String("text", load.Defaults().Text, load.TextUsage)
 	findings = flag.Int("findings", 500, "findings whose counts to check; 0 for 9f18561, which counted no derivations")
 	save     = flag.String("save", "", "leave the split lab in this folder, and do not heal it")
 	from     = flag.String("from", "", "heal a copy of the lab that was saved in this folder")
@@ -149,6 +150,7 @@ func eachHalf(all []cluster.Node, seed uint64, run func(half []cluster.Node, opt
 	var group errgroup.Group
 	for i, half := range [][]cluster.Node{all[:len(all)/2], all[len(all)/2:]} {
 		opts := load.Defaults()
+		opts.Text = *text
 		opts.Seed, opts.Rate, opts.Burst, opts.Reads, opts.Warmup, opts.NoFeeds = 2*seed+uint64(i), opts.Rate/2, 1, 0, 0, true
 		group.Go(func() error { return run(half, opts) })
 		time.Sleep(10 * time.Millisecond) // a run's subjects name the millisecond at which it began

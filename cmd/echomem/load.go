@@ -63,6 +63,7 @@ Claims cannot be deleted: do not load a lab whose content matters.`,
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the timed traffic")
 	flags.Uint64Var(&f.Seed, "seed", f.Seed, "seed of the traffic")
 	flags.StringVar(&f.Shape, "shape", f.Shape, "one of "+strings.Join(traffic.Shapes(), ", "))
+	flags.StringVar(&f.Text, "text", f.Text, load.TextUsage)
 	flags.Float64Var(&f.Retractions, "retractions", 0, "the share of claims that are retractions, such as 0.02")
 	flags.Float64Var(&f.Runs, "runs", 0, "the share of observations that name a run, some of them another agent's")
 	flags.IntVar(&f.Batch, "batch", f.Batch, "claims in each request")

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ const (
 type Options struct {
 	Seed     uint64
 	Shape    string
+	Text     string        // one of traffic.Texts
 	Rate     float64       // claims a second, over the whole lab
 	Burst    float64       // the rate in a burst, as a multiple of Rate; 1 is steady
 	Batch    int           // claims in a request
@@ -73,11 +75,14 @@ type Options struct {
 // Defaults returns the lab's peak load, for a minute.
 func Defaults() Options {
 	return Options{
-		Seed: 1, Shape: traffic.Mixed, Rate: 1333, Burst: 4, Batch: 1, Reads: 50, Findings: 500, FloodBatch: 1, FloodAgents: 4,
+		Seed: 1, Shape: traffic.Mixed, Text: traffic.Words, Rate: 1333, Burst: 4, Batch: 1, Reads: 50, Findings: 500, FloodBatch: 1, FloodAgents: 4,
 		Warmup: 3 * time.Second, Duration: time.Minute, Window: 10 * time.Second,
 		Settle: time.Minute, Progress: io.Discard,
 	}
 }
+
+// TextUsage describes a flag that sets Text.
+var TextUsage = "the bodies: " + strings.Join(traffic.Texts(), ", ") + "; all but the first compress as real text does"
 
 // Validate names the first option that is out of range.
 func (o *Options) Validate() error {
@@ -106,6 +111,8 @@ func (o *Options) Validate() error {
 		return errors.New("warmup, idle, settle, preload, watch and findings cannot be negative")
 	case !slices.Contains(traffic.Shapes(), o.Shape):
 		return fmt.Errorf("shape must be one of %v, not %q", traffic.Shapes(), o.Shape)
+	case !slices.Contains(traffic.Texts(), o.Text):
+		return fmt.Errorf("text must be one of %v, not %q", traffic.Texts(), o.Text)
 	}
 	return nil
 }
@@ -113,7 +120,7 @@ func (o *Options) Validate() error {
 // Traffic returns the generator of a run whose agents are on the nodes that nodeOf gives.
 func (o *Options) Traffic(nodeOf []int) (*traffic.Generator, error) {
 	return traffic.New(traffic.Options{
-		Seed: o.Seed, Shape: o.Shape, Rate: o.Rate, Burst: o.Burst, Ramp: o.Warmup, Duration: o.Duration, Batch: o.Batch,
+		Seed: o.Seed, Shape: o.Shape, Text: o.Text, Rate: o.Rate, Burst: o.Burst, Ramp: o.Warmup, Duration: o.Duration, Batch: o.Batch,
 		Retractions: o.Retractions, Runs: o.Runs, Episode: o.Episode, NodeOf: nodeOf, Tag: strconv.FormatInt(time.Now().UnixMilli(), 36),
 	})
 }

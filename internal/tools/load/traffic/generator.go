@@ -23,6 +23,7 @@ const (
 type Options struct {
 	Seed     uint64
 	Shape    string        // one of Shapes
+	Text     string        // one of Texts; empty means Words
 	Rate     float64       // claims a second, on average over Duration
 	Burst    float64       // the rate in a burst, as a multiple of Rate; 1 is steady
 	Ramp     time.Duration // the rate first rises from a tenth to the whole over this time
@@ -70,12 +71,15 @@ func New(opts Options) (*Generator, error) {
 	if !ok {
 		return nil, fmt.Errorf("unknown shape %q: use one of %v", opts.Shape, Shapes())
 	}
+	if opts.Text != "" && !slices.Contains(Texts(), opts.Text) {
+		return nil, fmt.Errorf("unknown text %q: use one of %v", opts.Text, Texts())
+	}
 	rng := rand.New(rand.NewPCG(opts.Seed, 0))
 	g := &Generator{
 		opts:       opts,
 		shape:      shape,
 		rng:        rng,
-		text:       newWriter(rng, opts.Tag),
+		text:       newWriter(rng, &opts),
 		byActivity: rng.Perm(len(opts.NodeOf)),
 		agentsOn:   make([][]int, slices.Max(opts.NodeOf)+1),
 		statements: map[Statement]*Finding{},

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/tools/load/corpus"
 )
 
 // Bodies have log-normal lengths, set so that mixed traffic averages about
@@ -23,15 +24,43 @@ var (
 	sources        = []string{"parser", "codec", "net", "auth", "alloc", "crypto", "fs", "ipc"}
 )
 
+// Words is the default text: slices of one text of 8,000 words, which flatters any dictionary. Mix has each of corpus's kinds equally often.
+const Words, Mix = "words", "mix"
+
+// Texts returns the names that Options.Text takes.
+func Texts() []string {
+	names := []string{Words, Mix}
+	for _, kind := range corpus.Kinds {
+		names = append(names, string(kind))
+	}
+	return names
+}
+
 // writer makes up subjects, verdicts, bodies and evidence.
 type writer struct {
 	rng      *rand.Rand
 	tag      string
 	subjects *rand.Zipf
-	prose    string // bodies are slices of it
+	// Bodies are slices of prose, or else corpus writes them, of these kinds.
+	prose  string
+	corpus *corpus.Writer
+	kinds  []corpus.Kind
 }
 
-func newWriter(rng *rand.Rand, tag string) *writer {
+func newWriter(rng *rand.Rand, opts *Options) *writer {
+	w := &writer{rng: rng, tag: opts.Tag, subjects: rand.NewZipf(rng, 1.1, 20, 1<<24)}
+	switch opts.Text {
+	case "", Words:
+		w.prose = fewWords(rng)
+	case Mix:
+		w.corpus, w.kinds = corpus.New(opts.Seed), corpus.Kinds
+	default:
+		w.corpus, w.kinds = corpus.New(opts.Seed), []corpus.Kind{corpus.Kind(opts.Text)}
+	}
+	return w
+}
+
+func fewWords(rng *rand.Rand) string {
 	words := make([]string, 8000)
 	for i := range words {
 		word := make([]byte, 2+rng.IntN(9))
@@ -47,7 +76,7 @@ func newWriter(rng *rand.Rand, tag string) *writer {
 		prose.WriteString(words[common.Uint64()])
 		prose.WriteString(pick(rng, gaps))
 	}
-	return &writer{rng: rng, tag: tag, subjects: rand.NewZipf(rng, 1.1, 20, 1<<24), prose: prose.String()}
+	return prose.String()
 }
 
 // subject draws from a long tail: the hottest has about 1 claim in 150.
@@ -71,11 +100,22 @@ func (w *writer) statement(subject string) Statement {
 	case p < 0.75:
 		return Statement{Subject: subject, Verdict: fmt.Sprintf("fixed-by:%06x", w.rng.Uint32N(1<<24))}
 	default:
-		return Statement{Subject: subject, Body: w.body()}
+		return Statement{Subject: subject, Body: w.body(w.kind())}
 	}
 }
 
-func (w *writer) body() string {
+// kind draws the kind of a body. Words have none.
+func (w *writer) kind() corpus.Kind {
+	if w.corpus == nil {
+		return ""
+	}
+	return pick(w.rng, w.kinds)
+}
+
+func (w *writer) body(kind corpus.Kind) string {
+	if kind != "" {
+		return w.corpus.Body(kind)
+	}
 	length := min(longestBody, 16+int(medianBody*math.Exp(bodySpread*w.rng.NormFloat64())))
 	start := w.rng.IntN(len(w.prose) - length)
 	return w.prose[start : start+length]
@@ -83,8 +123,12 @@ func (w *writer) body() string {
 
 func (w *writer) content(s Statement) *Content {
 	content := &Content{Body: s.Body, Confidence: w.confidence()}
+	kind := w.kind()
 	if s.Body == "" {
-		content.Body = w.body()
+		content.Body = w.body(kind)
+	}
+	if kind == corpus.Scanner { // it leaves no file to cite
+		return content
 	}
 	for range w.rng.IntN(4) {
 		var hash []byte

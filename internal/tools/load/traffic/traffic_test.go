@@ -224,3 +224,13 @@ func TestFailedClaimsAreNotCited(t *testing.T) {
 		}
 	}
 }
+
+func TestEachTextGivesBlocksOfItsSize(t *testing.T) {
+	for text, want := range map[string]float64{"logs": 1666, "scanner": 455, "prose": 766, Mix: 962} {
+		_, got := plan(t, 1, Mixed, 1, 8*time.Second, func(o *Options) { o.Text = text })
+		t.Logf("%s: %.0f bytes", text, got)
+		if got < 0.93*want || got > 1.07*want {
+			t.Errorf("blocks of %s average %.0f bytes, want about %.0f", text, got, want)
+		}
+	}
+}
