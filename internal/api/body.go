@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/mesh"
 )
 
@@ -15,7 +16,7 @@ func bodyCost(n int64) int64 { return 32<<10 + n + min(16*n, 4<<20) }
 type meteredBody struct {
 	call *call
 	// announced holds the declared length, which counts against its own agent alone.
-	announced, paid share
+	announced, paid limit.Share
 	limit, read     int64
 	// copies is how many times over the body is held.
 	copies int64
@@ -32,17 +33,17 @@ func (s *server) openBody(c *call, limit, copies int64) (*meteredBody, error) {
 		return nil, tooLarge(limit)
 	}
 	b := &meteredBody{
-		call: c, announced: s.limits.announced.shareOf(c), paid: s.limits.bodies.shareOf(c), limit: limit, copies: copies, began: time.Now(),
+		call: c, announced: s.limits.announced.ShareOf(c.caller()), paid: s.limits.bodies.ShareOf(c.caller()), limit: limit, copies: copies, began: time.Now(),
 	}
-	err := b.announced.grow(bodyCost(declared))
+	err := b.announced.Grow(bodyCost(declared))
 	if err == nil {
-		err = b.paid.grow(bodyCost(copies * declared))
+		err = b.paid.Grow(bodyCost(copies * declared))
 	}
 	if err != nil {
 		b.release()
 		return nil, err
 	}
-	b.paid.shrink(bodyCost(0))
+	b.paid.Shrink(bodyCost(0))
 	return b, nil
 }
 
@@ -50,7 +51,7 @@ func (s *server) openBody(c *call, limit, copies int64) (*meteredBody, error) {
 // that is alone always fits. A refusal is final, since it gives back what was paid.
 func (b *meteredBody) payFor(bytes int64) error {
 	if b.call.failed == nil {
-		b.call.failed = b.paid.grow(min(bytes, bodyCost(b.copies*b.limit)))
+		b.call.failed = b.paid.Grow(min(bytes, bodyCost(b.copies*b.limit)))
 	}
 	return b.call.failed
 }
@@ -72,13 +73,13 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 
 // inTheWay reports whether the body is large and slow, while others are refused for want of room.
 func (b *meteredBody) inTheWay() bool {
-	return b.paid.size > b.paid.budget.assured && time.Since(b.began) > patience && b.paid.budget.shortSince(time.Now().Add(-patience))
+	return b.paid.Size > b.paid.Budget.Assured && time.Since(b.began) > patience && b.paid.Budget.ShortSince(time.Now().Add(-patience))
 }
 
 // keepOnly stops paying for the body's bytes, once no more than so many of them are in memory.
-func (b *meteredBody) keepOnly(bytes int64) { b.paid.shrink(bodyCost(b.read) - b.read + bytes) }
+func (b *meteredBody) keepOnly(bytes int64) { b.paid.Shrink(bodyCost(b.read) - b.read + bytes) }
 
 func (b *meteredBody) release() {
-	b.announced.release()
-	b.paid.release()
+	b.announced.Release()
+	b.paid.Release()
 }

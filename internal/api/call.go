@@ -191,7 +191,7 @@ func (c *call) encode(value any) error {
 // refusal and not a broken pipe.
 func (c *call) refuse(r *refusal) {
 	c.out.empty()
-	c.out.budget = nil // a refusal cannot be refused
+	c.out.Budget = nil // a refusal cannot be refused
 	header := c.writer.Header()
 	if r.Status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")

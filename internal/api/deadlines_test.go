@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -70,12 +71,6 @@ func (n *pipedNode) events(path string) (next func() string) {
 	}
 }
 
-func (b *budget) inUse() int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.total
-}
-
 func TestAQuietStreamHasHeartbeatsAndOutlivesEveryDeadline(t *testing.T) {
 	for _, path := range []string{"/v1/feed", "/v1/watch?min_count=1"} {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
@@ -100,9 +95,9 @@ func TestAStreamThatIsNotReadGivesUpItsPlace(t *testing.T) {
 		n.events("/v1/feed")()
 		equal(t, "a publish beside it", n.call("POST /v1/claims", plainObservation).status, 201)
 		time.Sleep(patience - time.Second)
-		equal(t, "streams within the deadline", n.server.limits.streams.inUse(), 1)
+		equal(t, "streams within the deadline", n.server.limits.streams.InUse(), 1)
 		time.Sleep(heartbeat)
-		equal(t, "streams past it", n.server.limits.streams.inUse(), 0)
+		equal(t, "streams past it", n.server.limits.streams.InUse(), 0)
 	})
 }
 
@@ -141,11 +136,11 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 
 func TestListsWaitTheirTurnAndOtherReadsDoNot(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
-		for n.server.limits.turns.common.TryAcquire(1) {
-		}
+		n.server.limits.turns = limit.TurnsOf(1, 1)
+		end := must(n.server.limits.turns.Take(t.Context(), "another agent"))
 		wantProblem(t, n.call("GET /v1/findings", ""), 503, "")
 		equal(t, "the status", n.call("GET /v1/status", "").status, 200)
-		time.AfterFunc(time.Second, func() { n.server.limits.turns.common.Release(1) })
+		time.AfterFunc(time.Second, end)
 		equal(t, "once one ends", n.call("GET /v1/claims", "").status, 200)
 	})
 }

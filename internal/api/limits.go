@@ -1,12 +1,10 @@
 package api
 
 import (
-	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"tallowreach.example/echomem/internal/api/limit"
 )
 
 // Limits on the size of a request, in bytes.
@@ -28,21 +26,21 @@ const maxStepBytes = 1 << 20
 //
 // Invariant: a call holds more than a chunk only in a turn, or as far as a share has paid for it.
 type limits struct {
-	bodies    *budget // in the bytes of bodyCost
-	announced *budget // the same, by their declared lengths
-	reads     *budget
-	streams   *budget
-	transfers *budget // exports and imports
+	bodies    *limit.Budget // in the bytes of bodyCost
+	announced *limit.Budget // the same, by their declared lengths
+	reads     *limit.Budget
+	streams   *limit.Budget
+	transfers *limit.Budget // exports and imports
 	// These pay for outboxes, in bytes. A read that finds no room is refused. The others wait.
-	replies, results, events *budget
+	replies, results, events *limit.Budget
 
-	turns   *turns // of dear reads
-	lookups *turns // of the other reads
-	steps   *turns // of streams, which are short and must not wait behind those
-	disk    *diskTurns
-	signing *turns // of batches
+	turns   *limit.Turns // of dear reads
+	lookups *limit.Turns // of the other reads
+	steps   *limit.Turns // of streams, which are short and must not wait behind those
+	disk    *limit.DiskTurns
+	signing *limit.Turns // of batches
 
-	giveWay     giveWay
+	giveWay     limit.GiveWay
 	openStreams atomic.Int64
 }
 
@@ -52,80 +50,38 @@ func newLimits(connections, cores int) limits {
 	signers := int64(max(1, cores-1))
 	return limits{
 		// The collector lets a heap that grows this fast nearly double, so there is room for only one of the largest batches.
-		bodies:    newBudget("publishes", bodyCost(maxClaimBytes), largest, largest+24<<20),
-		announced: newBudget("publishes", largest, largest, 0),
-		reads:     newBudget("reads", calls/16, calls, 2*calls),
-		streams:   newBudget("streams", calls/16, calls, 2*calls),
-		transfers: newBudget("exports and imports", 1, 16, 32),
-		replies:   newBudget("large replies", 8<<20, 64<<20, 128<<20),
-		results:   newBudget("large results", maxClaimBytes, 16<<20, 32<<20),
-		events:    newBudget("large events", 4*maxStepBytes, 32<<20, 64<<20),
-		turns:     newTurns(cores),
-		lookups:   turnsOf(8),
-		steps:     newTurns(cores),
-		disk:      newDiskTurns(),
-		signing:   &turns{each: signers, common: semaphore.NewWeighted(signers)},
-		giveWay:   giveWay{cores: cores},
+		bodies:    limit.NewBudget("publishes", bodyCost(maxClaimBytes), largest, largest+24<<20),
+		announced: limit.NewBudget("publishes", largest, largest, 0),
+		reads:     limit.NewBudget("reads", calls/16, calls, 2*calls),
+		streams:   limit.NewBudget("streams", calls/16, calls, 2*calls),
+		transfers: limit.NewBudget("exports and imports", 1, 16, 32),
+		replies:   limit.NewBudget("large replies", 8<<20, 64<<20, 128<<20),
+		results:   limit.NewBudget("large results", maxClaimBytes, 16<<20, 32<<20),
+		events:    limit.NewBudget("large events", 4*maxStepBytes, 32<<20, 64<<20),
+		turns:     limit.NewTurns(cores),
+		lookups:   limit.TurnsOf(8, 16),
+		steps:     limit.NewTurns(cores),
+		disk:      limit.NewDiskTurns(),
+		signing:   limit.TurnsOf(signers, signers),
+		giveWay:   limit.GiveWay{Cores: cores},
 	}
-}
-
-// turns queues the work that may take a core for long, or megabytes. One agent
-// has at most half of the turns, and so of the cores. It has as few places in
-// the common queue, so another agent never waits behind its backlog.
-type turns struct {
-	each    int64
-	common  *semaphore.Weighted
-	byAgent sync.Map // of *semaphore.Weighted
-}
-
-func newTurns(cores int) *turns { return turnsOf(int64(min(max(cores/2, 1), 8))) }
-
-func turnsOf(each int64) *turns {
-	return &turns{each: each, common: semaphore.NewWeighted(2 * each)}
-}
-
-// take waits for the agent's turn, unless ctx ends first.
-func (t *turns) take(ctx context.Context, agent string) (end func(), err error) {
-	value, known := t.byAgent.Load(agent)
-	if !known {
-		value, _ = t.byAgent.LoadOrStore(agent, semaphore.NewWeighted(t.each))
-	}
-	own := value.(*semaphore.Weighted)
-	if err := own.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	if err := t.common.Acquire(ctx, 1); err != nil {
-		own.Release(1)
-		return nil, err
-	}
-	return func() { t.common.Release(1); own.Release(1) }, nil
-}
-
-// run calls work in the agent's turn, unless ctx ends first.
-func (t *turns) run(ctx context.Context, agent string, work func() error) error {
-	end, err := t.take(ctx, agent)
-	if err != nil {
-		return err
-	}
-	defer end()
-	return work()
 }
 
 // takeTurn waits for a turn that lasts until the call's reply has been encoded, and so paid for.
-func (c *call) takeTurn(t *turns) (err error) {
-	c.turn, err = t.take(c, c.caller())
+func (c *call) takeTurn(t *limit.Turns) (err error) {
+	c.turn, err = t.Take(c, c.caller())
 	return err
 }
 
 // takeReadTurn is takeTurn for work that gives way to ingest.
-func (c *call) takeReadTurn(t *turns, g *giveWay) error {
+func (c *call) takeReadTurn(t *limit.Turns, g *limit.GiveWay) error {
 	if err := c.takeTurn(t); err != nil {
 		return err
 	}
-	g.wait()
+	g.Wait()
 	began, end := time.Now(), c.turn
 	c.turn = func() {
-		g.worked(began)
+		g.Worked(began)
 		end()
 	}
 	return nil
@@ -166,4 +122,14 @@ func asLookup[I, O any](s *server, handler func(*call, *I) (O, error)) func(*cal
 // lookupOnDisk is asLookup for one that reads the store.
 func lookupOnDisk[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
 	return onDisk(s, asLookup(s, handler))
+}
+
+// onDisk makes a read wait for its turn at the disk.
+func onDisk[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
+	return func(c *call, in *I) (out O, err error) {
+		if refused := s.limits.disk.Run(c, c.caller(), s.Store.DiskWait, func() { out, err = handler(c, in) }); refused != nil {
+			return out, refused
+		}
+		return out, err
+	}
 }

@@ -43,7 +43,7 @@ func TestOversizedRequestsAreRefused(t *testing.T) {
 func TestPublishesPastTheBudgetGet429(t *testing.T) {
 	const room = 3
 	n := newTestNode(t)
-	n.server.limits.bodies.most = room * bodyCost(int64(len(plainObservation)))
+	n.server.limits.bodies.Most = room * bodyCost(int64(len(plainObservation)))
 	waiting, release := make(chan struct{}), make(chan struct{})
 	n.mesh.onConfirm.Store(new(func(context.Context) { waiting <- struct{}{}; <-release }))
 	var publishes sync.WaitGroup
@@ -76,7 +76,7 @@ func TestAnOverloadedNodeRefusesPublishesAndServesReads(t *testing.T) {
 
 func TestOpenStreamsAreBounded(t *testing.T) {
 	n := newTestNode(t)
-	n.server.limits.streams.most = 1
+	n.server.limits.streams.Most = 1
 	feed := must(n.ann.Feed(t.Context(), ""))
 	defer feed.Close()
 	wantProblem(t, n.get("/v1/watch?min_count=1"), 429, "")

@@ -115,7 +115,7 @@ func TestCallsThatWaitHoldNoMoreThanTheirShare(t *testing.T) {
 			}
 			synctest.Wait()
 			l := &n.server.limits
-			equal(t, "left unpaid", l.bodies.inUse()+l.announced.inUse()+l.replies.inUse()+l.results.inUse()+l.events.inUse(), 0)
+			equal(t, "left unpaid", l.bodies.InUse()+l.announced.InUse()+l.replies.InUse()+l.results.InUse()+l.events.InUse(), 0)
 		}
 		t.Run(request, func(t *testing.T) { withPipedNode(t, test) })
 	}
@@ -173,7 +173,7 @@ func TestEachBudgetBoundsOneAgentAndAllTogether(t *testing.T) {
 func TestAReplyIsEncodedOnlyIfThereIsRoomOrItIsAlone(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
 		n.call("POST /v1/claims/batch", batchOf(64, client.Request{Kind: client.Observe, Subject: "s", Body: escaped}))
-		n.server.limits.replies.most = 1 << 20
+		n.server.limits.replies.Most = 1 << 20
 		first := must(http.ReadResponse(n.ask("GET /v1/claims", 0, ""), nil))
 		defer func() { _ = first.Body.Close() }()
 		equal(t, "a page that is alone, and over its agent's share", first.StatusCode, 200)
@@ -200,7 +200,7 @@ func TestAPageCountsTheTextThatItsRelaysDrop(t *testing.T) {
 func TestABatchPaysForTheTextThatItTakesFromAFinding(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
 		_, finding := n.publishLargest()
-		n.server.limits.bodies.most = 4 << 20
+		n.server.limits.bodies.Most = 4 << 20
 		joining := client.Request{Kind: client.Observe, Finding: finding}
 		wantProblem(t, replyOn(n.send("ann", "POST /v1/claims/batch", batchOf(100, joining))), 429, "")
 		wantFields(t, n.call("GET /v1/status", ""), 200, `{"claims":1}`)
@@ -224,7 +224,7 @@ func TestBodiesThatAreOnlyAnnouncedKeepNobodyOut(t *testing.T) {
 
 func TestASlowLargeBodyGivesWayOnlyToOthers(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
-		n.server.limits.bodies.all = 16 << 20
+		n.server.limits.bodies.All = 16 << 20
 		body := padded(6 << 20)
 		slow := n.begin("bob", "POST /v1/claims/batch", len(body))
 		must(io.WriteString(slow, body[:6<<20]))
@@ -242,7 +242,7 @@ func TestASlowLargeBodyGivesWayOnlyToOthers(t *testing.T) {
 
 func TestOfBodiesThatOutgrowTheBudgetTogetherOneIsTaken(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
-		n.server.limits.bodies.all = 20 << 20
+		n.server.limits.bodies.All = 20 << 20
 		body, statuses := padded(12<<20), make(chan int)
 		var conns []net.Conn
 		for _, agent := range []string{"ann", "bob", "cat"} {
@@ -266,7 +266,7 @@ func TestUnreadResultsPayOnlyForTheTextThatTheyKeep(t *testing.T) {
 		orphans     bool
 	}{{"stored", "", false}, {"refused", "?missing=refuse", true}, {"pending", "", true}} {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
-			n.server.limits.bodies.all = 24 << 20
+			n.server.limits.bodies.All = 24 << 20
 			item := largeItem
 			if c.orphans {
 				item.Kind, item.Parents = client.Derive, []string{n.idElsewhere(earlierObservation())}
@@ -274,7 +274,7 @@ func TestUnreadResultsPayOnlyForTheTextThatTheyKeep(t *testing.T) {
 			body, before := batchOf(largeItems, item), liveBytes()
 			must(n.send("bob", "POST /v1/claims/batch"+c.query, body).Read(make([]byte, 1)))
 			synctest.Wait()
-			if held := liveBytes() - before; c.name == "refused" && held > n.server.limits.bodies.inUse() {
+			if held := liveBytes() - before; c.name == "refused" && held > n.server.limits.bodies.InUse() {
 				t.Errorf("refused claims hold %d MiB, which is more than is paid for", held>>20)
 			}
 			runtime.KeepAlive(body)

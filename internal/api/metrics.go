@@ -110,7 +110,7 @@ var (
 func (n *nodeCollector) collectAgents(out chan<- prometheus.Metric) {
 	for _, agent := range n.Registry.View().Agents() {
 		if agent.Node == n.Node {
-			spent, turnedAway := n.Allowances.usage(agent.Name)
+			spent, turnedAway := n.Allowances.Usage(agent.Name)
 			out <- prometheus.MustNewConstMetric(agentBytes, prometheus.CounterValue, float64(spent), agent.Name)
 			out <- prometheus.MustNewConstMetric(agentThrottled, prometheus.CounterValue, float64(turnedAway), agent.Name)
 		}

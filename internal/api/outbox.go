@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"sync"
+
+	"tallowreach.example/echomem/internal/api/limit"
 )
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -20,7 +22,7 @@ func recycle(b *bytes.Buffer) {
 // An outbox holds encoded text until its caller has taken it. Whatever admitted the call pays
 // for the first chunk, and the share for each later one before that is made.
 type outbox struct {
-	share
+	limit.Share
 	first *bytes.Buffer
 	rest  [][]byte
 	bytes int
@@ -42,8 +44,8 @@ func (o *outbox) Write(p []byte) (int, error) {
 	n, _ := o.first.Write(p[:min(len(p), chunkBytes-o.first.Len())])
 	for n < len(p) {
 		if len(o.rest) == 0 || len(o.rest[len(o.rest)-1]) == chunkBytes {
-			if o.budget != nil {
-				if err := o.grow(min(o.cost()+chunkBytes, o.budget.most)); err != nil { // so one that is alone always fits
+			if o.Budget != nil {
+				if err := o.Grow(min(o.cost()+chunkBytes, o.Budget.Most)); err != nil { // so one that is alone always fits
 					return 0, err
 				}
 			}
@@ -62,7 +64,7 @@ func (o *outbox) cost() int64 { return int64(len(o.rest)) * chunkBytes }
 // sendTo writes the text and empties the outbox. Of a share that was awaited, it keeps meanwhile only what the text takes.
 func (o *outbox) sendTo(w io.Writer) (err error) {
 	defer o.empty()
-	o.shrink(o.cost())
+	o.Shrink(o.cost())
 	if o.bytes > 0 {
 		_, err = w.Write(o.first.Bytes())
 	}
@@ -73,7 +75,7 @@ func (o *outbox) sendTo(w io.Writer) (err error) {
 }
 
 func (o *outbox) empty() {
-	o.release()
+	o.Release()
 	if o.first != nil {
 		recycle(o.first)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
@@ -64,6 +65,11 @@ var causes = []struct {
 // refusalOf says what err means to a caller.
 func refusalOf(err error) *refusal {
 	if r, ok := errors.AsType[*refusal](err); ok {
+		return r
+	}
+	if e, ok := errors.AsType[*limit.Refusal](err); ok {
+		r := refuse(e.Type, "%s", e.Detail)
+		r.RetryAfter = e.RetryAfter
 		return r
 	}
 	if e, ok := errors.AsType[*claim.FieldError](err); ok {

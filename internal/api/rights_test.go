@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -70,8 +71,8 @@ func TestAReplyEndsWithItsToken(t *testing.T) {
 func TestAReadThatWaitsPastItsTokenIsRefused(t *testing.T) {
 	for status, end := range endings {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
-			n.server.limits.turns = turnsOf(1)
-			endTurn := must(n.server.limits.turns.take(t.Context(), "ann"))
+			n.server.limits.turns = limit.TurnsOf(1, 2)
+			endTurn := must(n.server.limits.turns.Take(t.Context(), "ann"))
 			reply := n.ask("GET /v1/findings", 0, "")
 			synctest.Wait()
 			end(n.testNode)

@@ -16,6 +16,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 )
@@ -39,7 +40,7 @@ type route struct {
 	// publishes is set on the routes that bring claims, which a read-only token may not call, and a retired node refuses.
 	publishes bool
 	// slots, if set, bounds how many such calls run at once.
-	slots *budget
+	slots *limit.Budget
 	// deadline replaces readDeadline.
 	deadline time.Duration
 	// takes and gives document the request's body, and the replies that are no refusal.
@@ -63,13 +64,13 @@ func handle[I any](s *server, r route, handler func(*call, *I) error) {
 			return
 		}
 		if r.slots != nil {
-			slot := r.slots.shareOf(c)
-			if err := slot.grow(1); err != nil {
+			slot := r.slots.ShareOf(c.caller())
+			if err := slot.Grow(1); err != nil {
 				s.fail(c, err)
 				return
 			}
-			defer slot.release()
-			c.out.share = s.limits.replies.shareOf(c)
+			defer slot.Release()
+			c.out.Share = s.limits.replies.ShareOf(c.caller())
 		}
 		defer c.out.empty()
 		defer c.endTurn()

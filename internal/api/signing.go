@@ -5,6 +5,8 @@ import (
 	"io"
 	"runtime"
 	"time"
+
+	"tallowreach.example/echomem/internal/api/limit"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 // batches would each take a time slice before every step of a neighbour's publish. It holds no turn while it waits for the body.
 type turnReader struct {
 	body    *meteredBody
-	turns   *turns
+	turns   *limit.Turns
 	arrived bytes.Buffer
 	ended   bool
 	waited  time.Duration

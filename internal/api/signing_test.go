@@ -11,7 +11,7 @@ import (
 func TestLargeBatchesAreSignedInTurnAndSmallOnesAtOnce(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
 		n.server.limits.signing = newLimits(1000, 1).signing
-		end := must(n.server.limits.signing.take(t.Context(), "cat"))
+		end := must(n.server.limits.signing.Take(t.Context(), "cat"))
 		var waiting []net.Conn
 		for range 3 {
 			waiting = append(waiting, n.send("ann", "POST /v1/claims/batch", batchOf(2, largeItem)))

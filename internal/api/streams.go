@@ -139,7 +139,7 @@ func (s *stream[E]) run() (err error) {
 	defer s.hold.Stop()
 	s.server.limits.openStreams.Add(1)
 	defer s.server.limits.openStreams.Add(-1)
-	s.call.out.share = s.server.limits.events.shareOf(s.call)
+	s.call.out.Share = s.server.limits.events.ShareOf(s.call.caller())
 	s.call.writer.Header().Set("Cache-Control", "no-store")
 	s.call.writer.Header().Set("X-Accel-Buffering", "no")       // or nginx holds events back until it has a buffer full
 	s.call.writer.Header().Set("Transfer-Encoding", "identity") // a chunk takes three writes; a blank line shows that an event is whole
@@ -181,13 +181,13 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		return err
 	}
 	out, heldBack := &s.call.out, false
-	if err := out.await(ctx, maxStepBytes); err != nil { // first, since a step cannot be taken back
+	if err := out.Await(ctx, maxStepBytes); err != nil { // first, since a step cannot be taken back
 		return err
 	}
 	defer out.empty()
-	err := s.server.limits.steps.run(ctx, s.call.caller(), func() error {
-		s.server.limits.giveWay.wait()
-		defer s.server.limits.giveWay.worked(time.Now())
+	err := s.server.limits.steps.Run(ctx, s.call.caller(), func() error {
+		s.server.limits.giveWay.Wait()
+		defer s.server.limits.giveWay.Worked(time.Now())
 		peers := s.server.Mesh.Status()
 		if heldBack = !peers.Ready && !s.call.stale; heldBack {
 			return nil

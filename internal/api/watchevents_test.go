@@ -3,9 +3,6 @@ package api
 import (
 	"bytes"
 	"reflect"
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,17 +67,4 @@ func TestAFindingCanBeReadWithoutItsWitnesses(t *testing.T) {
 	equal(t, "the witnesses", len(whole.Witnesses), 2)
 	whole.Witnesses, whole.Version.ByNode, whole.View = nil, nil, brief.View
 	equal(t, "the rest is the same", reflect.DeepEqual(brief, whole), true)
-}
-
-// The scheduler's order is what is tested, and no time.
-func TestReadersLetAllElseRunAfterASlice(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	g := giveWay{cores: 1}
-	var ran atomic.Bool
-	var others sync.WaitGroup
-	others.Go(func() { ran.Store(true) })
-	g.worked(time.Now().Add(-slice))
-	g.wait()
-	equal(t, "other work has run, and another rest is due", [2]bool{ran.Load(), g.due()}, [2]bool{true, false})
-	others.Wait()
 }

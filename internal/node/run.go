@@ -16,6 +16,7 @@ import (
 
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/api"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/httpserver"
@@ -61,7 +62,7 @@ type node struct {
 	operatorToken string
 	cores         *cores
 	gate          *gate
-	allowances    *api.Allowances
+	allowances    *limit.Allowances
 
 	marking sync.Mutex // held by markStore
 
@@ -91,7 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	n.gate = newGate(n.registry)
-	n.allowances = api.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
+	n.allowances = limit.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
 	n.keyring = identity.OpenKeyring(filepath.Join(n.dir, AgentsDir), n.registry, n.key.Name())
 	n.keyring.EndWith(n.key)
 	if n.operatorToken, err = ReadOperatorToken(n.dir); err != nil {

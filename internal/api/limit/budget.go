@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"context"
@@ -9,11 +9,11 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// A budget shares something among agents. An agent can always have what is assured.
+// A Budget shares something among agents. An agent can always have what is assured.
 // It can have up to most while all agents together hold no more than all.
-type budget struct {
+type Budget struct {
 	of                 string
-	assured, most, all int64
+	Assured, Most, All int64
 
 	mu      sync.Mutex
 	total   int64
@@ -22,11 +22,11 @@ type budget struct {
 	shortAt time.Time            // when an agent was last refused because of what others hold
 }
 
-// A share is what one call holds of a budget. It is enlarged before the memory that it pays for is taken.
-type share struct {
-	budget *budget
+// A Share is what one call holds of a budget. It is enlarged before the memory that it pays for is taken.
+type Share struct {
+	Budget *Budget
 	agent  string
-	size   int64
+	Size   int64
 }
 
 type waiter struct {
@@ -34,22 +34,22 @@ type waiter struct {
 	granted chan struct{}
 }
 
-func newBudget(of string, assured, most, all int64) *budget {
-	return &budget{of: of, assured: assured, most: most, all: all, held: map[string]int64{}, waiting: map[string][]*waiter{}}
+func NewBudget(of string, assured, most, all int64) *Budget {
+	return &Budget{of: of, Assured: assured, Most: most, All: all, held: map[string]int64{}, waiting: map[string][]*waiter{}}
 }
 
-// shareOf returns an empty share for a call.
-func (b *budget) shareOf(c *call) share { return share{budget: b, agent: c.caller()} }
+// ShareOf returns an empty share for a call.
+func (b *Budget) ShareOf(agent string) Share { return Share{Budget: b, agent: agent} }
 
-func (b *budget) fits(agent string, n int64) bool {
+func (b *Budget) fits(agent string, n int64) bool {
 	held := b.held[agent] + n
-	return held <= b.most && (held <= b.assured || b.total+n <= b.all)
+	return held <= b.Most && (held <= b.Assured || b.total+n <= b.All)
 }
 
-func (b *budget) add(agent string, n int64) { b.held[agent], b.total = b.held[agent]+n, b.total+n }
+func (b *Budget) add(agent string, n int64) { b.held[agent], b.total = b.held[agent]+n, b.total+n }
 
 // giveBack passes what an agent no longer holds to those that wait.
-func (b *budget) giveBack(agent string, n int64) {
+func (b *Budget) giveBack(agent string, n int64) {
 	b.add(agent, -n)
 	for agent, queue := range b.waiting {
 		for ; len(queue) > 0 && b.fits(agent, queue[0].size); queue = queue[1:] {
@@ -63,45 +63,45 @@ func (b *budget) giveBack(agent string, n int64) {
 	}
 }
 
-// shortSince reports whether an agent has been refused, since a moment, because of what others hold.
-func (b *budget) shortSince(moment time.Time) bool {
+// ShortSince reports whether an agent has been refused, since a moment, because of what others hold.
+func (b *Budget) ShortSince(moment time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.shortAt.After(moment)
 }
 
-// grow makes the share at least so large, or refuses. A refusal empties it in the same step,
+// Grow makes the share at least so large, or refuses. A refusal empties it in the same step,
 // so of several calls that outgrow the budget together, the last has room to finish.
-func (s *share) grow(size int64) error {
-	if size <= s.size {
+func (s *Share) Grow(size int64) error {
+	if size <= s.Size {
 		return nil
 	}
-	b, more := s.budget, size-s.size
+	b, more := s.Budget, size-s.Size
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.fits(s.agent, more) {
 		b.add(s.agent, more)
-		s.size = size
+		s.Size = size
 		return nil
 	}
 	cause := "this agent has too many %s in flight"
-	if b.held[s.agent]+more <= b.most {
+	if b.held[s.agent]+more <= b.Most {
 		cause, b.shortAt = "this node has too many %s in flight, and this agent has its share", time.Now()
 	}
-	b.giveBack(s.agent, s.size)
-	s.size = 0
+	b.giveBack(s.agent, s.Size)
+	s.Size = 0
 	return refuse(client.ProblemOverShare, cause, b.of)
 }
 
-// await gives an empty share a size, once there is room. It is for a call that it is too late to refuse.
+// Await gives an empty share a size, once there is room. It is for a call that it is too late to refuse.
 // The size is no more than is assured, so a call waits only for others of its own agent.
-func (s *share) await(ctx context.Context, size int64) error {
-	b := s.budget
+func (s *Share) Await(ctx context.Context, size int64) error {
+	b := s.Budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.waiting[s.agent]) == 0 && b.fits(s.agent, size) {
 		b.add(s.agent, size)
-		s.size = size
+		s.Size = size
 		return nil
 	}
 	w := &waiter{size, make(chan struct{})}
@@ -117,18 +117,25 @@ func (s *share) await(ctx context.Context, size int64) error {
 		b.giveBack(s.agent, 0) // the next may be smaller
 		return ctx.Err()
 	}
-	s.size = size
+	s.Size = size
 	return nil
 }
 
-// shrink makes the share at most so large.
-func (s *share) shrink(size int64) {
-	if size < s.size {
-		s.budget.mu.Lock()
-		defer s.budget.mu.Unlock()
-		s.budget.giveBack(s.agent, s.size-size)
-		s.size = size
+// Shrink makes the share at most so large.
+func (s *Share) Shrink(size int64) {
+	if size < s.Size {
+		s.Budget.mu.Lock()
+		defer s.Budget.mu.Unlock()
+		s.Budget.giveBack(s.agent, s.Size-size)
+		s.Size = size
 	}
 }
 
-func (s *share) release() { s.shrink(0) }
+func (s *Share) Release() { s.Shrink(0) }
+
+// InUse returns what all agents hold.
+func (b *Budget) InUse() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.total
+}

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"cmp"
@@ -39,8 +39,8 @@ func NewAllowances(bytesPerSecond, burstBytes int64) *Allowances {
 	}
 }
 
-// spend takes bytes from an agent's bucket, or refuses if that is empty.
-func (a *Allowances) spend(agent string, bytes int) error {
+// Spend takes bytes from an agent's bucket, or refuses if that is empty.
+func (a *Allowances) Spend(agent string, bytes int) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now, own := time.Now(), a.of(agent)
@@ -64,8 +64,8 @@ func (a *Allowances) of(agent string) *allowance {
 	return a.byAgent[agent]
 }
 
-// usage returns the bytes that an agent has published since the start, and how often it was refused.
-func (a *Allowances) usage(agent string) (spent, turnedAway uint64) {
+// Usage returns the bytes that an agent has published since the start, and how often it was refused.
+func (a *Allowances) Usage(agent string) (spent, turnedAway uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	own := a.of(agent)

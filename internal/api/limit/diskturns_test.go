@@ -1,6 +1,7 @@
-package api
+package limit
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -25,11 +26,11 @@ func TestReadsLeaveTheDiskToIngest(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var served, refused atomic.Int64
 			var reads sync.WaitGroup
-			turns, ingest := newDiskTurns(), func() (bool, time.Duration) { return c.cold, c.wait }
+			turns, ingest := NewDiskTurns(), func() (bool, time.Duration) { return c.cold, c.wait }
 			for i := range 40 {
 				reads.Go(func() {
-					err := turns.run(t.Context(), fmt.Sprint(i%c.agents), ingest, func() { served.Add(1); time.Sleep(2 * longestDiskWait) })
-					if err != nil && refusalOf(err).Status == http.StatusTooManyRequests {
+					err := turns.Run(t.Context(), fmt.Sprint(i%c.agents), ingest, func() { served.Add(1); time.Sleep(2 * longestDiskWait) })
+					if r, ok := errors.AsType[*Refusal](err); ok && r.Type.Status() == http.StatusTooManyRequests {
 						refused.Add(1)
 					}
 				})
@@ -41,7 +42,7 @@ func TestReadsLeaveTheDiskToIngest(t *testing.T) {
 }
 
 func TestReadsSlowDownWhileIngestIsLate(t *testing.T) {
-	turns, now := newDiskTurns(), time.Now()
+	turns, now := NewDiskTurns(), time.Now()
 	// Reads are offered every 100 µs, each once the last has started.
 	startedIn := func(d time.Duration, late bool) (n int) {
 		for end := now.Add(d); now.Before(end); n++ {

@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"os"
@@ -15,16 +15,16 @@ const (
 	idlePoll = 100 * time.Microsecond
 )
 
-// giveWay lets ingest and heartbeats go ahead of readers. Go's scheduler has no priorities, and while anything can
+// GiveWay lets ingest and heartbeats go ahead of readers. Go's scheduler has no priorities, and while anything can
 // run it looks at the network only every 10 ms, so a crowd of readers would stand in front of each stage of a publish.
-type giveWay struct {
-	cores int
+type GiveWay struct {
+	Cores int
 	used  atomic.Int64 // nanoseconds of work since the last rest
 	mu    sync.Mutex
 }
 
-// wait returns at once, unless a slice has been used. Then all who call it wait together.
-func (g *giveWay) wait() {
+// Wait returns at once, unless a slice has been used. Then all who call it wait together.
+func (g *GiveWay) Wait() {
 	if !g.due() {
 		return
 	}
@@ -41,10 +41,10 @@ func (g *giveWay) wait() {
 	g.used.Store(0)
 }
 
-func (g *giveWay) due() bool { return time.Duration(g.used.Load()) >= slice*time.Duration(g.cores) }
+func (g *GiveWay) due() bool { return time.Duration(g.used.Load()) >= slice*time.Duration(g.Cores) }
 
-// worked counts the work that began at a time.
-func (g *giveWay) worked(since time.Time) { g.used.Add(int64(time.Since(since))) }
+// Worked counts the work that began at a time.
+func (g *GiveWay) Worked(since time.Time) { g.used.Add(int64(time.Since(since))) }
 
 // selfPipe is a pipe that the process writes to itself. A sleep in its place takes a millisecond or two even on an idle core.
 type selfPipe struct {

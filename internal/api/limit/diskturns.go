@@ -1,4 +1,4 @@
-package api
+package limit
 
 import (
 	"context"
@@ -26,10 +26,10 @@ const (
 	longestDiskWait = 200 * time.Millisecond
 )
 
-// diskTurns gives ingest first call on the disk, in a store that is larger than memory. Few reads are in the disk's queue at
+// DiskTurns gives ingest first call on the disk, in a store that is larger than memory. Few reads are in the disk's queue at
 // once. That is not enough where a disk is rationed, since those few would use up each ration, so they are also slowed when ingest is late.
-type diskTurns struct {
-	turns *turns
+type DiskTurns struct {
+	turns *Turns
 
 	mu       sync.Mutex
 	rate     float64   // +Inf for no limit
@@ -37,17 +37,19 @@ type diskTurns struct {
 	next     time.Time // by which the reads so far would have started at that rate
 }
 
-func newDiskTurns() *diskTurns { return &diskTurns{turns: turnsOf(diskTurnsEach), rate: math.Inf(1)} }
+func NewDiskTurns() *DiskTurns {
+	return &DiskTurns{turns: TurnsOf(diskTurnsEach, 2*diskTurnsEach), rate: math.Inf(1)}
+}
 
-// run calls work when the disk has room for it. ingest is as Store.DiskWait.
-func (d *diskTurns) run(ctx context.Context, agent string, ingest func() (cold bool, wait time.Duration), work func()) error {
+// Run calls work when the disk has room for it. ingest is as Store.DiskWait.
+func (d *DiskTurns) Run(ctx context.Context, agent string, ingest func() (cold bool, wait time.Duration), work func()) error {
 	if cold, _ := ingest(); !cold {
 		work()
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestDiskWait)
 	defer cancel()
-	end, err := d.turns.take(ctx, agent)
+	end, err := d.turns.Take(ctx, agent)
 	if err != nil {
 		return refuse(client.ProblemOverloaded, "this node has more reads than its disk can serve")
 	}
@@ -61,7 +63,7 @@ func (d *diskTurns) run(ctx context.Context, agent string, ingest func() (cold b
 }
 
 // reserve returns how long a read must wait. Only those that have a turn do, so that is short.
-func (d *diskTurns) reserve(now time.Time, late bool) time.Duration {
+func (d *DiskTurns) reserve(now time.Time, late bool) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	passed := max(now.Sub(d.adjusted), 0).Seconds()
@@ -77,14 +79,4 @@ func (d *diskTurns) reserve(now time.Time, late bool) time.Duration {
 	}
 	d.next = d.next.Add(gap)
 	return d.next.Sub(now) - readBurst*gap
-}
-
-// onDisk makes a read wait for its turn at the disk.
-func onDisk[I, O any](s *server, handler func(*call, *I) (O, error)) func(*call, *I) (O, error) {
-	return func(c *call, in *I) (out O, err error) {
-		if refused := s.limits.disk.run(c, c.caller(), s.Store.DiskWait, func() { out, err = handler(c, in) }); refused != nil {
-			return out, refused
-		}
-		return out, err
-	}
 }
