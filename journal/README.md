@@ -48,30 +48,30 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A drop is final](design/a-drop-is-final.md)
 - [A policy from a stale node](design/a-policy-from-a-stale-node.md)
 - [Brief drops](design/brief-drops.md)
-- [Cheaper collections](design/cheaper-collections.md)
+- [Cheaper collections](design/cheaper-collections.md) (superseded)
 - [Crossing a cut](design/crossing-a-cut.md)
 - [Expired claims that came back](design/expired-claims-that-came-back.md)
-- [Expiring claims](design/expiring-claims.md)
+- [Expiring claims](design/expiring-claims.md) (superseded)
 - [Expiry by cuts](design/expiry-by-cuts.md)
 - [Expiry leaves the pool alone](design/expiry-leaves-the-pool-alone.md)
 - [Late copies of a run](design/late-copies-of-a-run.md)
 - [Seal, then mark](design/seal-then-mark.md)
-- [Taking old claims back](design/taking-old-claims-back.md)
-- [Taking room back](design/taking-room-back.md)
+- [Taking old claims back](design/taking-old-claims-back.md) (superseded)
+- [Taking room back](design/taking-room-back.md) (superseded)
 - [Three long seeds on too few cores](design/three-starved-seeds.md)
 - [Telling a watch that a finding has expired](design/watching-across-a-drop.md)
 - [What ten seeds of the long expiry test left open](design/what-ten-seeds-left.md)
 
 ### Importers, agents and the page
 
-- [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md)
+- [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md) (superseded)
 - [Drawing a lineage](design/drawing-lineage.md)
 - [Gaps between the interfaces](design/interface-gaps.md)
 - [Keeping a live page honest](design/live-page.md)
 - [A crash's name depends on the log alone](design/names-from-the-log-alone.md)
 - [Publishing only what is listed](design/publishing-only-what-is-listed.md)
 - [The guard against recalled facts](design/recalled-facts.md)
-- [What makes two crashes one finding](design/sanitizer-logs.md)
+- [What makes two crashes one finding](design/sanitizer-logs.md) (superseded)
 - [What makes two SARIF results one finding](design/sarif-identity.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
@@ -83,9 +83,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Keeping one agent from stopping the rest](design/fair-shares.md)
 - [How the HTTP API reads requests and bounds its memory](design/http-api.md)
 - [Second copies at keepers](design/keepers.md)
-- [Refusing on the lab's lag](design/overload.md)
+- [Refusing on the lab's lag](design/overload.md) (superseded)
 - [Paying for memory before it is taken](design/paying-for-memory.md)
-- [Publishing under load, and when to refuse](design/publishing-under-load.md)
+- [Publishing under load, and when to refuse](design/publishing-under-load.md) (superseded)
 - [What the mesh costs a claim, and what is left](design/second-copy-cost.md)
 - [Serving agents in turn](design/serving-agents-in-turn.md)
 - [Slow readers, frozen nodes and an import's answers](design/slow-and-frozen-callers.md)
@@ -102,11 +102,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A read that first hears from the lab](design/fresh-reads.md)
 - [Giving up on the wrong peer](design/giving-up-on-the-wrong-peer.md)
 - [Sharing out a heal by turns](design/healing-by-turns.md)
-- [Healing a long split](design/healing.md)
+- [Healing a long split](design/healing.md) (superseded)
 - [Named states for a pull, and one pass over the roster](design/named-states-for-pulls.md)
 - [Four old views that no node can tell](design/old-views-that-look-the-same.md)
 - [Reconciling sets of ids](design/reconciling.md)
-- [When to pull, and when to be ready](design/repair-and-readiness.md)
+- [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
 
@@ -125,7 +125,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [A wire that can grow](design/a-wire-that-grows.md)
 - [An idle second tree, and what made a claim cheaper instead](design/an-idle-second-tree.md)
-- [A window in place of the lab's lag](design/flow-control.md)
+- [A window in place of the lab's lag](design/flow-control.md) (superseded)
 - [A lossy link between sites](design/lossy-links.md)
 - [Rebuilding the mesh round cursors and watermarks](design/mesh-rebuild.md)
 - [Holding an overload back by the age of the watermarks](design/old-watermarks-in-an-overload.md)
@@ -133,13 +133,14 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Watermarks under a slewed clock](design/slewed-clocks.md)
 - [What breaks next: 10,000 nodes](design/ten-thousand-nodes.md)
 - [The size of the window](design/the-size-of-the-window.md)
-- [Waves on a tree, or announce-then-pull on a mesh](design/tree-or-mesh.md)
+- [Waves on a tree, or announce-then-pull on a mesh](design/tree-or-mesh.md) (superseded)
 - [Two ways to every node](design/two-trees.md)
 - [Waiting for room, before refusing](design/waiting-for-room.md)
 - [The length of a wave](design/wave-length.md)
 
 ### Structure
 
+- [Old names and commits](design/old-names-and-commits.md)
 - [One hash table, one reader of streams, one traffic package](design/one-of-each.md)
 
 ### Tests

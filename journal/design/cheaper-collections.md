@@ -1,5 +1,7 @@
 # Cheaper collections
 
+> Superseded in part by [Expiry by cuts](expiry-by-cuts.md).
+
 [expiring-claims.md](expiring-claims.md) says which claims go, and [taking-room-back.md](taking-room-back.md) how. This is the second round on what that costs.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Naming crashes in C, C++, Rust and Go, and naming their runs
 
+> Superseded in part by [A crash's name depends on the log alone](names-from-the-log-alone.md).
+
 This follows sanitizer-logs.md, and reverses its choice of run. The work is in 3d0b96c (logs) and 7c19f9d (SARIF).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Expiring claims
 
+> Superseded in part by [Expiry by cuts](expiry-by-cuts.md).
+
 Which claims a node lets go, and when. [taking-room-back.md](taking-room-back.md) is how the store then frees their room.
 
 ## The problem

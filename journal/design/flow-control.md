@@ -1,5 +1,7 @@
 # A window in place of the lab's lag
 
+> Superseded in part by [The size of the window](the-size-of-the-window.md).
+
 ## The problem
 
 [The estimate of lag](overload.md) compared two nodes' clocks, so a slew of 1 s had the lab refuse 97% of its publishes. And its measurements lapsed and forgave stalls, so a lab that was offered ten times its capacity read a lag of 0.

@@ -1,5 +1,7 @@
 # Healing a long split
 
+> Superseded in part by [Sharing out a heal by turns](healing-by-turns.md).
+
 ## The problem
 
 After a 10-minute split each node lacks about 400,000 claims, and some 35,000 wait in the pools for parents from the other

@@ -1,5 +1,7 @@
 # Refusing on the lab's lag
 
+> Superseded by [A window in place of the lab's lag](flow-control.md).
+
 ## The problem
 
 At 9f18561 an overloaded lab refused nothing and fell 40 s behind. Offered twice what it can take, it should store 80% of its best rate and

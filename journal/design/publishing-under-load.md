@@ -1,5 +1,7 @@
 # Publishing under load, and when to refuse
 
+> Superseded in part by [Refusing on the lab's lag](overload.md).
+
 Unless said otherwise, figures are from a machine with 32 vCPUs that ran nothing else, though its host did. Several
 numbers in a cell are separate runs, alternated with the other rows.
 

@@ -1,5 +1,7 @@
 # When to pull, and when to be ready
 
+> Superseded in part by [Rebuilding the mesh round cursors and watermarks](mesh-rebuild.md).
+
 ## The problem
 
 Reconciling finds a difference between two nodes (reconciling.md). It does not say who should ask whom. After a split

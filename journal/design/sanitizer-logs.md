@@ -1,5 +1,7 @@
 # What makes two crashes one finding
 
+> Superseded in part by [Naming crashes in C, C++, Rust and Go, and naming their runs](crash-logs-of-four-languages.md).
+
 ## The problem
 
 The lab triages crashes, and two agents that hit one bug meet only if they give it the same subject. A log differs on every

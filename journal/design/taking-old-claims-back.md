@@ -1,5 +1,7 @@
 # Taking old claims back
 
+> Superseded by [Expiry by cuts](expiry-by-cuts.md).
+
 When may a node accept a claim from before its floor? [expiring-claims.md](expiring-claims.md) has the rules of what is kept. This is about the doors
 through which an old claim comes in, after we had shut them one fault at a time and still had faults.
 

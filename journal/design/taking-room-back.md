@@ -1,5 +1,7 @@
 # Taking room back
 
+> Superseded in part by [Brief drops](brief-drops.md).
+
 How a store drops claims, once something has chosen them.
 
 ## The problem

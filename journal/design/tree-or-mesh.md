@@ -1,5 +1,7 @@
 # Waves on a tree, or announce-then-pull on a mesh
 
+> Superseded in part by [Two ways to every node](two-trees.md).
+
 ## The problem
 
 Every node takes every claim, so what spreading costs is paid 1,000 times. Two things make a claim cheaper: a larger
