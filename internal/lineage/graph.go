@@ -35,13 +35,13 @@ type Graph struct {
 	column Column
 
 	// Scratch space of the writer.
-	shelf   *Shelf
-	union   Set
-	few     []uint32
-	sets    []Origins
-	anchors []Anchor
-	in, out []byte
-	grown   []byte
+	shelf        *Shelf
+	union, other Set
+	few          []uint32
+	layers       []layer
+	sets         []Origins
+	anchors      []Anchor
+	in, out      []byte
 }
 
 // NewGraph returns the Graph kept in column.
@@ -54,7 +54,7 @@ type Summary struct {
 }
 
 // Anchor stands for a set of roots. An odd Anchor is the one root Anchor/2. An
-// even one is a record that lists roots and lower even Anchors.
+// even one is a record of its label, and then a list of roots and lower even Anchors.
 type Anchor uint64
 
 // Root returns the summary of an observation.
@@ -63,7 +63,8 @@ func Root(root uint64, enrolment uint32) Summary {
 }
 
 // Merge returns the summary of a claim with these parents, in time linear in their number.
-func (g *Graph) Merge(parents []Summary) (Summary, error) {
+// A new anchor keeps the label, which must be a function of the roots.
+func (g *Graph) Merge(parents []Summary, label uint64) (Summary, error) {
 	g.sets, g.anchors = g.sets[:0], g.anchors[:0]
 	for _, p := range parents {
 		g.sets = append(g.sets, p.Origins)
@@ -79,8 +80,36 @@ func (g *Graph) Merge(parents []Summary) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	g.in = appendAscending(g.in[:0], slices.Values(anchors))
+	g.in = appendAscending(binary.AppendUvarint(g.in[:0], label), slices.Values(anchors))
 	return Summary{origins, Anchor(g.write(g.in))}, nil
+}
+
+// open returns the label and the list of an anchor of several roots.
+func (g *Graph) open(a Anchor, buffer *[]byte) (label uint64, list []byte, err error) {
+	record, err := g.read(uint64(a), buffer)
+	if err != nil {
+		return 0, nil, err
+	}
+	label, size := binary.Uvarint(record)
+	if size <= 0 {
+		return 0, nil, ErrMalformed
+	}
+	return label, record[size:], nil
+}
+
+// Label returns what Merge was given for an anchor of several roots. It keeps its space in *buffer.
+func (g *Graph) Label(a Anchor, buffer *[]byte) (uint64, error) {
+	label, _, err := g.open(a, buffer)
+	return label, err
+}
+
+// eachBeneath calls fn for what an anchor of several roots lists.
+func (g *Graph) eachBeneath(a Anchor, buffer *[]byte, fn func(anchor uint64)) error {
+	_, list, err := g.open(a, buffer)
+	if err != nil {
+		return err
+	}
+	return eachAscending(list, fn)
 }
 
 func inline(n uint64) uint64 { return n<<1 | 1 }
@@ -154,9 +183,6 @@ func (g *Graph) IsMerge(s Summary, parents []Summary) (bool, error) {
 	if want = slices.Compact(want); len(want) == 1 || isInline(uint64(s.Anchor)) {
 		return slices.Equal(want, []Anchor{s.Anchor}), nil
 	}
-	record, err := g.read(uint64(s.Anchor), new([]byte))
-	if err == nil {
-		err = eachAscending(record, func(n uint64) { got = append(got, Anchor(n)) })
-	}
+	err = g.eachBeneath(s.Anchor, new([]byte), func(n uint64) { got = append(got, Anchor(n)) })
 	return slices.Equal(got, want), err
 }

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -73,7 +74,7 @@ func build(t testing.TB, shape string, size int) *dag {
 				of = append(of, d.summaries[p])
 			}
 			var err error
-			if summary, err = d.graph.Merge(of); err != nil {
+			if summary, err = d.graph.Merge(of, 0); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -154,6 +155,36 @@ func TestUnionsEqualThoseOfMaps(t *testing.T) {
 			sets, want = append(sets, union), append(want, members)
 		}
 	}
+}
+
+func TestASetThatGrowsByOneIsNotCopiedEachTime(t *testing.T) {
+	column, rng := new(memoryColumn), rand.New(rand.NewPCG(7, 8))
+	g := NewGraph(column)
+	var set Origins
+	var want Set
+	for _, n := range rng.Perm(origins) {
+		want.Add(uint32(n))
+		set, _ = g.Union(set, One(uint32(n)))
+		got, err := g.Members(set)
+		records, _ := g.AppendRecords(nil, set)
+		if !slices.Equal(got, want) || len(records) > 1+mostDeltas {
+			t.Fatalf("a set of %d has %d members in %d records (%v)", want.Len(), got.Len(), len(records), err)
+		}
+	}
+	if each := column.Len() / origins; each > 30 {
+		t.Errorf("each state takes %d bytes", each)
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	d := build(f, "rolling summary", 100)
+	f.Add([]byte(d.column), d.summaries[99].Origins.Ref)
+	f.Fuzz(func(t *testing.T, column []byte, ref uint64) {
+		g, set := NewGraph(new(memoryColumn(slices.Clone(column)))), Origins{ref &^ 1, leastBase}
+		if _, err := g.Union(set, One(5)); err != nil && !errors.Is(err, ErrMalformed) {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestDiamondsOverOneRootStoreNothing(t *testing.T) {

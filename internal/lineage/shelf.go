@@ -24,19 +24,20 @@ func (s *Shelf) get(ref uint64) (record []byte, ok bool) {
 	return record, ok
 }
 
-// Want starts to load a set, and notes it for Shelve unless it is in memory.
+// Want starts to load a set, and notes it for Shelve unless all of it is surely in memory.
 func (g *Graph) Want(set Origins, s *Shelf) {
-	if set.hasRecord() && !g.column.Prefetch(offsetOf(set.Ref)) {
+	if set.hasRecord() && (!g.column.Prefetch(offsetOf(set.Ref)) || set.Size > leastBase) {
 		s.wanted = append(s.wanted, set.Ref)
 	}
 }
 
-// Shelve puts the wanted sets on a shelf.
+// Shelve puts the wanted sets, and their bases, on a shelf.
 func (g *Graph) Shelve(s *Shelf) error {
 	if s.records == nil {
 		s.records = map[uint64][]byte{}
 	}
-	for _, ref := range s.wanted {
+	for i := 0; i < len(s.wanted); i++ {
+		ref := s.wanted[i]
 		if len(s.bytes) > mostShelved || s.records[ref] != nil {
 			continue
 		}
@@ -46,6 +47,11 @@ func (g *Graph) Shelve(s *Shelf) error {
 		}
 		s.bytes = append(s.bytes, record...)
 		s.records[ref] = s.bytes[len(s.bytes)-len(record):]
+		if base, _, err := split(ref, record); err != nil {
+			return err
+		} else if base != 0 {
+			s.wanted = append(s.wanted, base)
+		}
 	}
 	return nil
 }

@@ -71,11 +71,7 @@ func (g *Graph) Sweep(ctx context.Context, a, b Anchor) (*Sweep, error) {
 		sides := s.sides[anchor]
 		heap.Pop(&s.frontier)
 		delete(s.sides, anchor)
-		record, err := g.read(anchor, &buffer)
-		if err == nil {
-			err = eachAscending(record, func(parent uint64) { s.reach(parent, sides) })
-		}
-		if err != nil {
+		if err := g.eachBeneath(Anchor(anchor), &buffer, func(parent uint64) { s.reach(parent, sides) }); err != nil {
 			return nil, err
 		}
 	}

@@ -56,14 +56,11 @@ func (w *Walk) descend(g *Graph, from Anchor, seen map[Anchor]struct{}, visit fu
 		} else if !open || isInline(uint64(a)) {
 			continue
 		}
-		record, err := g.read(uint64(a), &w.buffer)
-		if err == nil {
-			err = eachAscending(record, func(parent uint64) {
-				if _, known := seen[Anchor(parent)]; !known {
-					w.queue = append(w.queue, Anchor(parent))
-				}
-			})
-		}
+		err := g.eachBeneath(a, &w.buffer, func(parent uint64) {
+			if _, known := seen[Anchor(parent)]; !known {
+				w.queue = append(w.queue, Anchor(parent))
+			}
+		})
 		if err != nil {
 			return err
 		}
@@ -96,11 +93,8 @@ func Fold[T any](g *Graph, anchor Anchor, known map[Anchor]T, root func(seq uint
 		if seq, only := a.OnlyRoot(); only {
 			next, err = root(seq)
 		} else if !ready {
-			var record []byte
 			var parents []Anchor
-			if record, err = g.read(uint64(a), &buffer); err == nil {
-				err = eachAscending(record, func(parent uint64) { parents = append(parents, Anchor(parent)) })
-			}
+			err = g.eachBeneath(a, &buffer, func(parent uint64) { parents = append(parents, Anchor(parent)) })
 			stack = append(stack, frame{anchor: a, rest: parents})
 			if err == nil {
 				continue

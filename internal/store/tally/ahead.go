@@ -19,6 +19,7 @@ type Ahead struct {
 	steps    []Step
 	filings  []byte
 	sets     lineage.Shelf
+	buffer   []byte
 }
 
 // reading is what was read for one entry. The store may have changed since, so Apply
@@ -133,11 +134,11 @@ func (r *reading) join(finding uint64) {
 	r.hasHead = true
 }
 
-// follow reads what a relay inherits, or notes the step that another claim will follow.
+// follow reads what a derivation or a relay inherits, and notes the step that another claim will follow.
 func (a *Ahead) follow(ix *Index, e *Entry) (err error) {
 	r := e.read
-	if !r.hasHead {
-		return nil
+	if _, err := ix.labelOf(r.parents, &a.buffer); err != nil || !r.hasHead {
+		return err
 	}
 	if e.Claim.Kind == claim.Relay {
 		r.inherited, err = ix.Inheritance(&r.parents[0])

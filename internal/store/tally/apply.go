@@ -2,6 +2,7 @@ package tally
 
 import (
 	"bytes"
+	"cmp"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
@@ -23,6 +24,7 @@ func (w *Writer) apply(e *Entry) (err error) {
 		}
 	}
 	w.Graph.Use(e.read.sets)
+	w.base = cmp.Or(w.base, timeBase(e.Claim.At|1))
 	r := Row{Seq: e.Seq, At: e.Claim.At, Signer: e.signer, Kind: e.Claim.Kind}
 	switch r.Kind {
 	case claim.Observe:
@@ -83,7 +85,11 @@ func (w *Writer) derive(e *Entry, r *Row) (err error) {
 	for i := range parents {
 		w.summaries = append(w.summaries, parents[i].Summary)
 	}
-	if r.Summary, err = w.Graph.Merge(w.summaries); err != nil {
+	label, err := w.labelOf(parents, &w.scratch)
+	if err != nil {
+		return err
+	}
+	if r.Summary, err = w.Graph.Merge(w.summaries, label); err != nil {
 		return err
 	}
 	d, err := w.descentOf(r, parents)

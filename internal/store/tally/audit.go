@@ -153,6 +153,13 @@ func (a *Auditor) checkSummary(r *Row, _ *ledger.Held, parents []Row) error {
 	}
 	ok, err := a.w.Graph.IsMerge(r.Summary, summaries)
 	a.expect(ok || err != nil, "its origins or roots are not those of its parents")
+	if err != nil || len(parents) == 1 {
+		return err
+	}
+	label, labelErr := a.w.labelOf(parents, &a.w.scratch)
+	oldest, err := a.w.oldest(r, &a.w.scratch)
+	err = cmp.Or(labelErr, err)
+	a.expect(oldest == a.w.base.clock(label) || err != nil, "its oldest ancestor is not that of its parents")
 	return err
 }
 

@@ -37,7 +37,7 @@ import (
 
 // Version changes with the layout of any table or column. What only a block of version 6 adds needs no new one: no release
 // that would misread it opens a store that has such a block.
-const Version = 16
+const Version = 17
 
 // Tables and Columns are what the index must be opened with.
 var (
@@ -95,6 +95,7 @@ type unposted struct {
 
 	retractedBelow uint64 // no retraction has this seq or a higher one
 	salt           salt
+	base           timeBase
 }
 
 // Read returns the Index of a moment. It is safe for concurrent use.

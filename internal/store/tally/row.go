@@ -31,6 +31,8 @@ type Row struct {
 	hasRun bool
 	// extended says that its step has extras, and spends that it may have spent the key of an observation that came before it.
 	extended, spends bool
+
+	oldest uint64 // not stored: see labelOf
 }
 
 // Starts reports whether the claim is the first of its finding.
@@ -79,6 +81,7 @@ func (b *rawRow) decode(seq uint64, r *Row) {
 	if !r.Starts() {
 		r.link = seq - r.link
 	}
+	r.oldest = 0
 	r.At, r.Signer = b.field(atAt)|uint64(b[atTopOfAt]&127)<<56, b.signer()
 	root := lineage.Root(seq, r.Signer)
 	r.Origins = lineage.Origins{Ref: b.field(atOrigins) ^ root.Origins.Ref, Size: binary.LittleEndian.Uint32(b[atSize:]) ^ root.Origins.Size}

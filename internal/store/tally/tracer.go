@@ -8,6 +8,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
@@ -204,7 +205,14 @@ func (t *Tracer) Extents(p Pinned, seq uint64, keep func(column string, offset, 
 		return err
 	} else if summed {
 		s, err := ix.StepOf(&r)
-		records = append(records, s.Own.Ref, s.Cited.Ref)
+		// A set's bases are kept for an ancestor or an earlier step, but for the copies with which a thinned finding goes on.
+		for _, set := range []lineage.Origins{s.Own, s.Cited} {
+			if !t.thinned.Contains(r.Finding) {
+				records = append(records, set.Ref)
+			} else if err == nil {
+				records, err = ix.Graph.AppendRecords(records, set)
+			}
+		}
 		if err != nil {
 			return err
 		}

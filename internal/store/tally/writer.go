@@ -67,7 +67,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	if len(meta) == 0 {
 		w.salt = salt{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()}
 	} else {
-		n := make([]uint64, 1+2*len(w.signers.ids))
+		n := make([]uint64, 2+2*len(w.signers.ids))
 		tail, err := readNumbers(meta, w.salt[:])
 		if err == nil {
 			tail, err = readNumbers(tail, n)
@@ -75,9 +75,9 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		if err != nil {
 			return nil, err
 		}
-		w.findingCount, w.tail = n[0], append(Block(nil), tail...)
+		w.findingCount, w.base, w.tail = n[0], timeBase(n[1]), append(Block(nil), tail...)
 		for i := range w.signers.ids {
-			claims, bytes := n[1+2*i], n[2+2*i]
+			claims, bytes := n[2+2*i], n[3+2*i]
 			w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes})
 			if claims&1 == 1 {
 				w.signers.retracted.Add(uint32(i))
@@ -90,10 +90,10 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	return w, w.loadPage()
 }
 
-// Meta returns what must be committed with the index: the salt, the number of findings, for each
+// Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, for each
 // enrolment its usage and whether it has retracted, and the catalogue's last block.
 func (w *Writer) Meta() []byte {
-	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount)
+	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base))
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
