@@ -22,9 +22,9 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
-	"tallowreach.example/echomem/internal/load/traffic"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
 var (
@@ -32,6 +32,7 @@ var (
 	claims = flag.Int("fill", 0, "make the lab, with this many claims")
 	agents = flag.Int("agents", 4000, "with -fill, the agents")
 	seed   = flag.Uint64("seed", 1, "with -fill, the seed of the traffic")
+	text   = flag.String("text", "", "with -fill, the kind of text, as for `echomem load`")
 	rest   = flag.Duration("rest", 5*time.Second, "how long the store stays open and idle before it is measured")
 )
 
@@ -89,7 +90,7 @@ func fill(s *store.Store, nodeDir string, registry *identity.Registry) error {
 		keys, nodeOf = append(keys, key), append(nodeOf, i/agentsPerNode)
 	}
 	length := time.Duration(*claims) * time.Second / rate
-	g, err := traffic.New(traffic.Options{Seed: *seed, Shape: traffic.Mixed, Rate: rate, Burst: 4, Batch: 1, Duration: length, NodeOf: nodeOf, Tag: "3f9a1c"})
+	g, err := traffic.New(traffic.Options{Seed: *seed, Shape: traffic.Mixed, Rate: rate, Burst: 4, Batch: 1, Duration: length, NodeOf: nodeOf, Tag: "3f9a1c", Text: *text})
 	start := time.Now().Add(-length - time.Hour)
 	for left := *claims; left > 0 && err == nil; left -= batch {
 		blocks := make([]claim.Block, min(left, batch))
