@@ -18,6 +18,7 @@ const module = "tallowreach.example/echomem/"
 // folder, imports only from earlier layers.
 var layers = [][]string{
 	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
+	{"internal/pack"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},
 	{"internal/counting"},
 	{"internal/store"},
@@ -48,7 +49,7 @@ var bans = []struct {
 		reason:  "every node must accept exactly the same signatures, so there is one verifier",
 	},
 	{
-		packages: []string{"claim", "internal/lineage", "internal/reconcile"}, except: []string{"claim/sig/comb/gen"},
+		packages: []string{"claim", "internal/pack", "internal/lineage", "internal/reconcile"}, except: []string{"claim/sig/comb/gen"},
 		imports: []string{"net", "os"},
 		reason:  "validity, counts and reconciliation depend on their inputs alone",
 	},

@@ -1,0 +1,139 @@
+package pack
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/klauspost/compress/huff0"
+
+	"tallowreach.example/echomem/claim"
+)
+
+const (
+	// FullSample is the bytes of payloads beyond which Train gains little.
+	FullSample = 8 << 20
+
+	// A dictionary's text is pieces of a sample's, up to a share of it and up to a size.
+	pieceSize, textShare, fullText = 256, 5, 1 << 20
+	// One claim in heldOut gives no text, so that the tables fit claims which the dictionary has not seen.
+	heldOut = 8
+)
+
+// Train makes a dictionary from a sample of claims, the newest last. A FullSample takes about 0.3 s.
+func Train(sample []claim.Block) *Dictionary {
+	sightings := map[uint64]int{}
+	isCommon := func(noise []byte) bool {
+		start := binary.BigEndian.Uint64(noise)
+		sightings[start]++
+		return len(noise) > timeSize && sightings[start] > 2
+	}
+	var c content
+	var text []byte
+	var spans []span
+	for i, block := range sample {
+		spans = appendNoise(spans[:0], block.Payload)
+		if len(spans) > 0 {
+			c.time = binary.BigEndian.Uint64(block.Payload[timeAt:])
+		}
+		if i%heldOut != 0 {
+			text, _ = separate(text, nil, block.Payload, slices.DeleteFunc(spans, func(s span) bool { return isCommon(block.Payload[s.from:s.to]) }), c.time)
+		}
+	}
+	c.known = cover(text, min(len(text)/textShare, fullText)/pieceSize)
+	c.fitTables(sample)
+	d, err := ParseDictionary(c.stored())
+	if err != nil {
+		return nil
+	}
+	return d
+}
+
+// fitTables makes the tables for the claims that were held out.
+func (c *content) fitTables(sample []claim.Block) {
+	e := encoder{index: &index{content: *c, grams: gramsOf(c.known)}, effort: Thorough}
+	var counts [len(numbers)][64]int
+	var literals []byte
+	for i := 0; i < len(sample); i += heldOut {
+		e.text = e.text[:0]
+		e.parse(sample[i].Payload)
+		e.number(0)
+		for _, s := range e.sequences {
+			offset, length, literals := s.numbers()
+			counts[offsets][offset.symbol]++
+			counts[matchLengths][length.symbol]++
+			counts[literalLengths][literals.symbol]++
+		}
+		literals = append(literals, e.literals...)
+	}
+	for kind, n := range numbers {
+		c.distributions[kind] = distributionOf(counts[kind][:n.symbols], n.log)
+	}
+	c.huffman = huffmanFor(literals)
+}
+
+// huffmanFor describes a table for some literals, in which every byte has a code.
+func huffmanFor(literals []byte) []byte {
+	var taken []byte
+	for i := 0; i < len(literals); i += 1 + len(literals)/longestText {
+		taken = append(taken, literals[i])
+	}
+	for b := range 256 {
+		taken = append(taken, byte(b))
+	}
+	for { // huff0 gives no table for what it cannot shorten
+		var table huff0.Scratch
+		if _, _, err := huff0.Compress1X(taken, &table); !errors.Is(err, huff0.ErrIncompressible) {
+			return table.OutTable
+		}
+		taken = append(taken, bytes.Repeat([]byte{' '}, len(taken)/16)...)
+	}
+}
+
+// cover picks up to so many pieces of a text, the best last, as zstd's FastCover does. From each of as many stretches
+// it takes the piece whose strings of 8 bytes are commonest, among those that no other piece has.
+func cover(text []byte, stretches int) (picked []byte) {
+	const hashBits, shuffle = 21, 7919 // a prime above any number of stretches
+	if stretches == 0 {
+		return nil
+	}
+	worths := make([]uint16, 1<<hashBits)
+	worthOf := func(at int) *uint16 { return &worths[binary.LittleEndian.Uint64(text[at:])*multiplier>>(64-hashBits)] }
+	for at := range len(text) - 8 {
+		if count := worthOf(at); *count < math.MaxUint16 {
+			*count++
+		}
+	}
+	for i, count := range worths {
+		worths[i] = uint16(16 * math.Sqrt(float64(max(count, 1)-1)))
+	}
+	type piece struct{ at, worth int }
+	var pieces []piece
+	sums := make([]int, (len(text)-8)/stretches+1) // of the worths before each place of a stretch
+	for k := range stretches {
+		from, best := k*shuffle%stretches*(len(sums)-1), piece{}
+		for i := 1; i < len(sums); i++ {
+			sums[i] = sums[i-1] + int(*worthOf(from + i - 1))
+		}
+		for i := range len(sums) - pieceSize {
+			if worth := sums[i+pieceSize] - sums[i]; worth > best.worth {
+				best = piece{from + i, worth}
+			}
+		}
+		if best.worth == 0 {
+			continue
+		}
+		pieces = append(pieces, best)
+		for i := range pieceSize - 7 {
+			*worthOf(best.at + i) = 0
+		}
+	}
+	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.worth, b.worth) })
+	for _, p := range pieces {
+		picked = append(picked, text[p.at:][:pieceSize]...)
+	}
+	return picked
+}
