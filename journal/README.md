@@ -94,7 +94,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Repair and readiness
 
 - [A repair link that is pulled from one end keeps its watermark](design/a-link-that-is-pulled-from-one-end.md)
-- [Answering throughout a heal](design/answering-in-a-heal.md)
+- [Answering throughout a heal](design/answering-in-a-heal.md) (superseded)
 - [Catching up faster](design/catching-up.md)
 - [Ready, but outside the tree](design/cold-start.md)
 - [What a backlog costs](design/cost-of-a-backlog.md)
@@ -105,6 +105,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Healing a long split](design/healing.md) (superseded)
 - [Named states for a pull, and one pass over the roster](design/named-states-for-pulls.md)
 - [Four old views that no node can tell](design/old-views-that-look-the-same.md)
+- [Receipts: a watermark that passes a backlog](design/receipts.md)
 - [Reconciling sets of ids](design/reconciling.md)
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)

@@ -211,6 +211,13 @@ func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block
 	return r.Held
 }
 
+// Acknowledge notes accepted claims before a caller is told of them. No peer covers this node from then on without them.
+func (m *Mesh) Acknowledge(ids []claim.ID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.machine.Acknowledge(ids)
+}
+
 // ConfirmRecords reports whether a second node has stored all of this node's membership records by ctx's end.
 func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
 	r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })

@@ -20,6 +20,8 @@ import (
 // fullPeer confirms accepted claims at once, and pending ones only when room is closed.
 type fullPeer struct{ room chan struct{} }
 
+func (fullPeer) Acknowledge([]claim.ID) {}
+
 func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
 	meanwhile()
 	if len(accepted) < len(ids) {
@@ -94,6 +96,8 @@ type latePeer struct {
 	unasked *atomic.Int32
 	answer  func()
 }
+
+func (latePeer) Acknowledge([]claim.ID) {}
 
 func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
 	meanwhile()

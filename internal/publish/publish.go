@@ -26,6 +26,8 @@ const MostKept = 8 << 10
 
 // Mesh gets second copies. *mesh.Mesh is one.
 type Mesh interface {
+	// Acknowledge is given every claim that a caller is to be told is accepted, before it is told.
+	Acknowledge(ids []claim.ID)
 	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
 	// Every claim that a caller is promised must go through it, even if ctx has ended.
 	// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile between asking and waiting.
@@ -247,13 +249,15 @@ func (p *Publisher) flush(ctx context.Context, taken []*Outcome, asked func()) (
 		return nil
 	}
 	ids, accepted := make([]claim.ID, len(taken)), make([]claim.Block, 0, len(taken))
+	acknowledged := make([]claim.ID, 0, len(taken))
 	for i, o := range taken {
 		ids[i] = o.ID
 		if !o.Pending {
-			accepted = append(accepted, o.block)
+			accepted, acknowledged = append(accepted, o.block), append(acknowledged, o.ID)
 		}
 		o.block = claim.Block{} // a batch's reply may take long
 	}
+	p.Mesh.Acknowledge(acknowledged)
 	ctx, cancel := context.WithTimeout(ctx, ConfirmDeadline)
 	defer cancel()
 	meanwhile := func() {

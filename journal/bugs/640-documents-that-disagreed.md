@@ -4,7 +4,7 @@
 
 | About | What the system does |
 | --- | --- |
-| A node under 45% in a heal | **Open.** It stays ready, as protocol.md says. See below. |
+| A node under 45% in a heal | It stayed ready, as protocol.md said. See below. |
 | `stored` in a lab of one | 201 with one copy, as api.md and promises.md say. The README's first promise lacked that exception, which was a slip. |
 | What the digest covers | All records but addresses and retirements. api.md named only enrolments and revocations. |
 | A stream's 410 | A store that was wiped, restored or upgraded, or claims that expired unread. api.md lacked the upgrade. |
@@ -33,4 +33,5 @@ link stopped the rest. The old bug is the lesser, since each such answer says ho
 Another model checked this, and built nothing. A node that is under 45% in a heal can only refuse or answer, so keeping both promises needs its coverage not to fall. That takes a watermark which leaves the backlog out, and
 it would be false as soon as a covered node had acknowledged a claim that cites the backlog. Any rule that refuses instead is open to the slowest link, since one node's backlog stops the watermarks of all behind it.
 
-**It is open.** Its case is in `test/open`.
+**Fixed** by [receipts](../design/receipts.md), which let a watermark pass a backlog. The rule that kept a node ready under 45% is gone.
+`TestEachNodeCoversItsOwnSideThroughAHeal` and `TestANodeThatLacksAClaimOfItsSideRefusesReadsAndStopsNoOther` hold both halves.

@@ -1,6 +1,6 @@
 # Answering throughout a heal
 
-A node under 45% has since been made to [refuse reads in a heal too](../bugs/640-documents-that-disagreed.md#under-45-in-a-heal). What kept it ready here now keeps only its place in the trees and cuts.
+> Superseded by [Receipts: a watermark that passes a backlog](receipts.md).
 
 ## The problem
 

@@ -30,6 +30,8 @@ type entry struct {
 	// at is the watermark. It is untrusted if the node's disk was then empty or old: it may have lost what it acknowledged.
 	at        time.Duration
 	untrusted bool
+	// receipted is a moment at which this node held all that the other had acknowledged, though perhaps not all of its log.
+	receipted time.Duration
 	// unproven is set if it is untrusted only because the disk had been unmounted, and so may have been put back from an image.
 	unproven bool
 	// excused is set until a node that was unreachable at an --assume-ready has returned.
@@ -112,6 +114,37 @@ func (t *Table) At(rank int) time.Duration {
 	return t.entries[rank].at
 }
 
+// Covered returns the latest moment at which this node is known to have held all that a rank had acknowledged, or 0.
+func (t *Table) Covered(rank int) time.Duration {
+	if rank >= len(t.entries) {
+		return 0
+	}
+	return t.entries[rank].coveredAt()
+}
+
+// Cover takes such a moment from package receipts.
+func (t *Table) Cover(rank int, at time.Duration) {
+	if e := &t.entries[rank]; at > e.coveredAt() {
+		e.receipted, t.stale = at, true
+	}
+}
+
+// Age returns the byte that stands for a moment in a heartbeat that is made now.
+func Age(now, at time.Duration) byte {
+	if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
+		return byte(age)
+	}
+	return 0
+}
+
+// Moment returns the moment that such a byte stands for in a heartbeat that was made at another, or 0.
+func Moment(at time.Duration, age byte) time.Duration {
+	if age&^untrustedBit == 0 {
+		return 0
+	}
+	return at - time.Duration(age&^untrustedBit-1)*ageUnit
+}
+
 // MedianAge returns that of the watermarks of the others in this node's trees, up to Lifetime, or 0 if there are none.
 func (t *Table) MedianAge(now time.Duration) time.Duration {
 	if t.median == 0 {
@@ -142,11 +175,9 @@ func (t *Table) Ages(now time.Duration) []byte {
 		if rank == t.roster.Rank {
 			at, untrusted = now, !t.Believed()
 		}
-		if age := 1 + (now-at+ageUnit-1)/ageUnit; age < untrustedBit {
-			t.ages[rank] = byte(age)
-			if untrusted {
-				t.ages[rank] |= untrustedBit
-			}
+		t.ages[rank] = Age(now, at)
+		if untrusted && t.ages[rank] != 0 {
+			t.ages[rank] |= untrustedBit
 		}
 	}
 	return t.ages
@@ -173,10 +204,10 @@ func (t *Table) AllUnproven() (nodes roster.Set) {
 func (t *Table) Merge(at time.Duration, ages []byte, unproven roster.Set, order roster.Order, senderReady bool, advanced func(rank int)) {
 	for i, age := range ages[:min(len(ages), len(order))] {
 		rank := int(order[i])
-		if age&^untrustedBit == 0 || rank < 0 || rank == t.roster.Rank {
+		if rank < 0 || rank == t.roster.Rank {
 			continue
 		}
-		if e, mark := &t.entries[rank], at-time.Duration(age&^untrustedBit-1)*ageUnit; mark > e.at {
+		if e, mark := &t.entries[rank], Moment(at, age); mark > e.at {
 			untrusted := age&untrustedBit != 0
 			if untrusted && !e.untrusted && mark < e.at+blur {
 				continue
@@ -250,7 +281,14 @@ func (t *Table) Excuse(now time.Duration, id uint64, nodes roster.Set) {
 	t.assumed, t.stale = id, true
 }
 
-func (e *entry) covered(now time.Duration) bool { return !e.untrusted && now < e.at+Lifetime }
+func (e *entry) covered(now time.Duration) bool { return now < e.coveredAt()+Lifetime }
+
+func (e *entry) coveredAt() time.Duration {
+	if e.untrusted {
+		return 0
+	}
+	return max(e.at, e.receipted)
+}
 
 // Heal notes that a heal in this node's tree is to be taken as making progress until a moment.
 func (t *Table) Heal(until time.Duration) {

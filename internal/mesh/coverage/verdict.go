@@ -22,12 +22,16 @@ const foundWithin = 30 * time.Second
 type Verdict struct {
 	Ready  bool
 	Reason string // why not
+	// Established is set while the node is ready, or was so as a heal began and is still in trees with enough of the lab.
+	// It then keeps its part in the trees, the pulls and the cuts, which a node that is refilling leaves to others.
+	Established bool
 	// Connected counts the roster's nodes that are covered, this one included. Oldest is the oldest watermark among
 	// the others, or 0.
 	Connected int
 	Oldest    time.Duration
-	// Recovering is set from the first sign of a heal until enough watermarks are from after the last.
-	Recovering bool
+	// Recovering is set from the first sign of a heal until enough watermarks are from after the last. AfterHeal lasts until
+	// they have had time to come back for good.
+	Recovering, AfterHeal bool
 	// Listening is set while the node has met all that it knows, but waits to hear whether the lab has others.
 	Listening bool
 	// Earned is set when the node is level with enough of the lab for its disk to be trusted, and is not yet admitted.
@@ -112,8 +116,8 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	}
 	v := Verdict{Until: now + Lifetime}
 	n := t.count(now, &v)
-	afterHeal := now < t.healUntil+recovery
-	if afterHeal {
+	v.AfterHeal = now < t.healUntil+recovery
+	if v.AfterHeal {
 		v.Recovering, v.Until = !enough(n.recovered, n.counted), min(v.Until, t.healUntil+recovery)
 	}
 	wasReady := t.verdict.Ready
@@ -136,10 +140,9 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 		v.Earned = n.majority() || n.unmet == 0
 		v.Reason = "its disk is empty or older than it was; it waits to be in sync with a majority whose disks are not, or with all the other nodes" + t.unmet()
 	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
-		v.Ready = true
-	case wasReady && afterHeal && enough(n.members, n.counted):
-		v.Ready = true
+		v.Ready, v.Established = true, true
 	default:
+		v.Established = t.verdict.Established && v.AfterHeal && enough(n.members, n.counted)
 		v.Reason = fmt.Sprintf("it is up to date with %d of %d nodes, and needs %d%% of them", n.covered, n.counted, readyPercent)
 	}
 	t.verdict, t.stale = v, false
@@ -172,8 +175,8 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 		if covered && (!self || !t.duplicated) {
 			v.Connected++
 		}
-		if covered && !self && (v.Oldest == 0 || e.at < v.Oldest) {
-			v.Oldest, v.Until = e.at, min(v.Until, e.at+Lifetime)
+		if covered && !self && (v.Oldest == 0 || e.coveredAt() < v.Oldest) {
+			v.Oldest, v.Until = e.coveredAt(), min(v.Until, e.coveredAt()+Lifetime)
 		}
 		if !e.counts() {
 			if t.awaits(rank) {

@@ -30,11 +30,12 @@ func (h host) Watermark(peer *identity.Node) time.Duration {
 	return h.coverage.At(h.links.Roster().RankOf(*peer))
 }
 
-// ready is what peers are told. An input may have undone the last verdict.
-func (h host) ready() bool { return h.verdict.Ready && h.coverage.Admitted() }
+// ready and established are what peers are told. An input may have undone the last verdict.
+func (h host) ready() bool       { return h.verdict.Ready && h.coverage.Admitted() }
+func (h host) established() bool { return h.verdict.Established && h.coverage.Admitted() }
 
 func (h host) Greet(l *links.Link, hello *wire.Hello) {
-	hello.Ready, hello.Trusted = h.ready(), h.coverage.Trusted()
+	hello.Ready, hello.Trusted = h.established(), h.coverage.Trusted()
 	hello.Clocks, hello.Health = h.clocks.Tell(l, !h.ready()), h.health.Greet(l, h.tree.Members().Len() <= 1)
 	hello.Cuts = h.cuts.Tell()
 	h.disk.Greet(l, hello)
@@ -50,7 +51,7 @@ func (h host) Opened(l *links.Link) {
 	case !h.takes(l):
 		h.links.Drop(l, "this node cannot take part")
 	case l.Purpose() == wire.Tree && l.Dialled():
-		h.tree.Of(l).Ask(l, h.ready())
+		h.tree.Of(l).Ask(l, h.established())
 	case l.Purpose() == wire.Repair && !l.Dialled():
 		kind := repair.Mend
 		if h.Members().Has(h.links.Roster().RankOf(*l.Peer())) && h.links.Now() < h.Watermark(l.Peer())+coverage.Lifetime {
@@ -81,7 +82,7 @@ func (h host) Failed(err error) {
 
 func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 	now, heartbeat := h.links.Now(), h.links.NewHeartbeat(l)
-	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.ready(), h.repair.Busy(), h.coverage.Ages(now)
+	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.established(), h.repair.Busy(), h.coverage.Ages(now)
 	heartbeat.Assumed, heartbeat.Excused = h.coverage.Excused()
 	heartbeat.Unproven, heartbeat.Lacking = h.coverage.AllUnproven(), h.coverage.Lacking()
 	heartbeat.Clocks, heartbeat.Health = h.clocks.Tell(l, !h.ready()), h.health.Tell(l)
@@ -92,6 +93,9 @@ func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 		heartbeat.Stuck = h.spread.Stuck() || h.keeper.Needs() > 2*links.Grace
 		heartbeat.Epochs = h.disk.EpochsFor(l)
 		heartbeat.Poll = h.poll.Tell(h.tree.Of(l).Number(), l)
+		if h.verdict.AfterHeal || heartbeat.Healing > 0 {
+			heartbeat.Receipts = h.receipts.Tell(h.tree.Of(l).Number(), l)
+		}
 	}
 	return heartbeat
 }
@@ -100,12 +104,13 @@ func (h host) Urgent() bool        { return h.flow.Urgent() }
 func (h host) Leads(tree int) bool { return h.tree.Tree(tree).Leads() }
 func (h host) FirstSpans() bool    { return h.tree.FirstSpans() }
 func (h host) Strained() bool      { return h.flow.Strained() }
-func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Ready }
+func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Established }
 
 func (h host) Arrived(l *links.Link, heartbeat links.Heard) {
 	h.tree.Of(l).Hear(l, heartbeat)
 	h.flow.Hear(l, heartbeat)
 	h.poll.Arrived(h.tree.Of(l).Number(), l, heartbeat)
+	h.receipts.Hear(h.tree.Of(l).Number(), l, heartbeat)
 	h.cuts.Hear(l, heartbeat.Cuts)
 	if heartbeat.Healing > 0 {
 		h.heal(heartbeat.At + min(heartbeat.Healing, coverage.Lifetime))
@@ -149,7 +154,7 @@ func (h host) Announce()                                  { h.spread.Announce() 
 func (h host) Standing(f *retention.Facts) {
 	now, hosts := h.clocks.Earliest()
 	f.Now, f.Clock, f.Hosts = h.clocks.Steady(), uint64(max(0, now.UnixMicro())), hosts
-	f.Ready, f.Healing, f.Pulling = h.ready(), h.coverage.Healing(h.links.Now()) > 0, h.repair.Busy()
+	f.Ready, f.Healing, f.Pulling = h.established(), h.coverage.Healing(h.links.Now()) > 0, h.repair.Busy()
 }
 
 func (h host) merge(heartbeat links.Heard) {
@@ -167,7 +172,7 @@ func (h host) merge(heartbeat links.Heard) {
 }
 
 func (h host) Progressed() {
-	if h.ready() {
+	if h.established() {
 		h.heal(h.links.Now() + coverage.Lifetime)
 	}
 }

@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"time"
+
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/clocks"
 	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/mesh/health"
@@ -27,6 +30,11 @@ type Status struct {
 	LinkChanges, Repaired uint64
 	// Polled is the latest Poll that has succeeded.
 	Polled uint64
+}
+
+// Covered is that of package coverage.
+func (m *Machine) Covered(peer identity.Node) time.Duration {
+	return m.coverage.Covered(m.links.Roster().RankOf(peer))
 }
 
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.

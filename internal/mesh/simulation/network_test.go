@@ -226,6 +226,8 @@ func blocksIn(message wire.Message) int {
 		return len(m.Blocks) / packedBytes
 	case *wire.Supply:
 		return len(m.Blocks) / packedBytes
+	case *wire.Got:
+		return len(m.Blocks) / packedBytes
 	}
 	return 0
 }

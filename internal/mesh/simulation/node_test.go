@@ -61,6 +61,10 @@ type node struct {
 	// acknowledgements that it has been seen to hold.
 	owed    int32
 	checked int
+	// acknowledged lists its own. checkedOf counts the first of each peer's that it has been seen to hold, in so many checks.
+	acknowledged []int32
+	checkedOf    map[*node]int
+	checks       int
 
 	// lapses counts the times that it has stopped being ready.
 	blocksReceived, blocksInWaves, lapses, refused, answered int
@@ -116,6 +120,7 @@ func (n *node) startAssuming(ready bool) {
 	})
 	n.ends, n.state.Lone = map[links.ID]*end{}, max(1, n.state.Lone)
 	n.wake, n.wasReady, n.owed, n.checked = 0, false, n.w.settled, 0
+	n.checkedOf = map[*node]int{}
 	n.input(func(time.Duration) {})
 }
 
