@@ -43,6 +43,8 @@ type Client struct {
 	stale, fresh  bool
 	refuseMissing bool
 	onView        func(View)
+	onProgress    func(share float64)
+	prefer        string
 	clock         *lastComparison
 }
 
@@ -191,6 +193,9 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 	if c.operatorToken != "" {
 		req.Header.Set("Operator-Token", c.operatorToken)
 	}
+	if c.prefer != "" {
+		req.Header.Set("Prefer", c.prefer)
+	}
 	if method == http.MethodPost {
 		req.Header.Set("Content-Type", "application/json")
 	}
@@ -224,7 +229,7 @@ func (c *Client) retry(ctx context.Context, attempt func() error) error {
 	var deadline time.Time
 	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
 		err := attempt()
-		if !Temporary(err) {
+		if !Temporary(err) || TypeOf(err) == ProblemInProgress {
 			return err
 		}
 		wait := max(backoff, RetryAfter(err))

@@ -33,6 +33,7 @@ type Status struct {
 	Warnings      []string   `json:"warnings" doc:"What an operator should know now, in plain words."`
 	LabTime       time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
 	Horizon       *time.Time `json:"horizon" doc:"The time before which claims may be gone; null if none."`
+	FarHorizon    *time.Time `json:"far_horizon,omitempty" doc:"Under a policy with a total, the time before which no finding is kept for its count."`
 	Loosened      *time.Time `json:"loosened" doc:"Claims from before it may have expired under a policy that has been loosened since; null if none was."`
 	LoosenedAt    *time.Time `json:"loosened_at" doc:"When the last looser policy was signed; null if none was."`
 	Policy        *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`

@@ -23,6 +23,7 @@ const (
 	ProblemPending         ProblemType = "urn:echomem:pending"
 	ProblemFounded         ProblemType = "urn:echomem:founded"
 	ProblemExpired         ProblemType = "urn:echomem:expired"
+	ProblemOutOfReach      ProblemType = "urn:echomem:out-of-reach"
 	ProblemHistoryGone     ProblemType = "urn:echomem:history-gone"
 	ProblemTooLarge        ProblemType = "urn:echomem:too-large"
 	ProblemInvalid         ProblemType = "urn:echomem:invalid"
@@ -34,6 +35,7 @@ const (
 	ProblemUndecided       ProblemType = "urn:echomem:undecided"
 	ProblemUnavailable     ProblemType = "urn:echomem:unavailable"
 	ProblemTooSlow         ProblemType = "urn:echomem:too-slow"
+	ProblemInProgress      ProblemType = "urn:echomem:in-progress"
 	ProblemDiskFull        ProblemType = "urn:echomem:disk-full"
 	ProblemPoolFull        ProblemType = "urn:echomem:pool-full"
 )
@@ -52,6 +54,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemPending:         http.StatusConflict,
 	ProblemFounded:         http.StatusConflict,
 	ProblemExpired:         http.StatusGone,
+	ProblemOutOfReach:      http.StatusGone,
 	ProblemHistoryGone:     http.StatusGone,
 	ProblemTooLarge:        http.StatusRequestEntityTooLarge,
 	ProblemInvalid:         http.StatusUnprocessableEntity,
@@ -63,6 +66,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemUndecided:       http.StatusServiceUnavailable,
 	ProblemUnavailable:     http.StatusServiceUnavailable,
 	ProblemTooSlow:         http.StatusServiceUnavailable,
+	ProblemInProgress:      http.StatusServiceUnavailable,
 	ProblemDiskFull:        http.StatusInsufficientStorage,
 	ProblemPoolFull:        http.StatusInsufficientStorage,
 }

@@ -79,17 +79,17 @@ type Fall struct {
 
 // PreviewVoid says what voiding what an agent dated or made in [since, until) would do. It changes nothing.
 func (c *Client) PreviewVoid(ctx context.Context, agent string, since, until time.Time) (Falls, error) {
-	return read[Falls](ctx, c, "/v1/preview/void", params{}.text("agent", agent).time("since", since).time("until", until))
+	return preview[Falls](ctx, c, "void", params{}.text("agent", agent).time("since", since).time("until", until))
 }
 
 // PreviewRevokeAgent says what revoking an agent would do. It changes nothing.
 func (c *Client) PreviewRevokeAgent(ctx context.Context, agent string) (Falls, error) {
-	return read[Falls](ctx, c, "/v1/preview/revoke", params{}.text("agent", agent))
+	return preview[Falls](ctx, c, "revoke", params{}.text("agent", agent))
 }
 
 // PreviewRevokeNode says what revoking a node would do. It changes nothing.
 func (c *Client) PreviewRevokeNode(ctx context.Context, node string) (Falls, error) {
-	return read[Falls](ctx, c, "/v1/preview/revoke", params{}.text("node", node))
+	return preview[Falls](ctx, c, "revoke", params{}.text("node", node))
 }
 
 // Retention is a policy of what a lab keeps.
@@ -99,6 +99,14 @@ type Retention struct {
 	KeepCount     int
 	// Grace is how long the policy waits before its first drop, and how long a drop waits for an absent node.
 	Grace time.Duration
+	Bound
+}
+
+// Bound is the part of a policy that makes a store level off. The zero value is none.
+type Bound struct {
+	Total     int  `json:"total,omitzero" doc:"About this many claims are kept in all."`
+	Witnesses int  `json:"witnesses,omitzero" doc:"How many witnesses the total leaves to a finding that is still reported."`
+	Reach     bool `json:"reach,omitzero" doc:"A relay or a derivation is refused if it has an ancestor from before the horizon."`
 }
 
 // Policy is the Retention that a lab follows. Its lengths of time are as time.ParseDuration reads them.
@@ -110,6 +118,7 @@ type Policy struct {
 	Grace     string    `json:"grace" doc:"How long a new policy waits before its first drop, and a drop waits for an absent node."`
 	Now       bool      `json:"now,omitzero" doc:"It was signed with --now, and so began to drop at once."`
 	SignedAt  time.Time `json:"signed_at"`
+	Bound
 }
 
 // Retention returns the policy's values.
@@ -117,7 +126,7 @@ func (p Policy) Retention() (Retention, error) {
 	atLeast, atLeastErr := time.ParseDuration(p.AtLeast)
 	step, stepErr := time.ParseDuration(p.Step)
 	grace, graceErr := time.ParseDuration(p.Grace)
-	return Retention{p.Claims, atLeast, step, p.KeepCount, grace}, errors.Join(atLeastErr, stepErr, graceErr)
+	return Retention{p.Claims, atLeast, step, p.KeepCount, grace, p.Bound}, errors.Join(atLeastErr, stepErr, graceErr)
 }
 
 // Expiry is what a policy would let go from one node.
@@ -131,6 +140,10 @@ type Expiry struct {
 
 	KeptNow      uint64 `json:"kept_now" doc:"The claims that the present policy keeps: all, if there is none."`
 	NewlyDropped uint64 `json:"newly_dropped" doc:"Those of them that would go."`
+
+	FarHorizon *time.Time `json:"far_horizon,omitempty" doc:"With a total, the time before which no finding would be kept for its count."`
+	LevelsOff  bool       `json:"levels_off" doc:"The store would stop growing, but for what retractions and voids keep."`
+	Needs      []string   `json:"needs,omitempty" doc:"If not, the values that the policy lacks for that: total, reach or both."`
 
 	OldClaimsPerDay uint64     `json:"old_claims_per_day" doc:"How fast the older claims that stay are growing."`
 	OldBytesPerDay  uint64     `json:"old_bytes_per_day" doc:"The disk that they take."`
@@ -150,5 +163,13 @@ type Holder struct {
 func (c *Client) PreviewRetain(ctx context.Context, r Retention) (Expiry, error) {
 	query := params{}.number("claims", r.Claims).text("keep_count", strconv.Itoa(r.KeepCount)).
 		text("at_least", r.AtLeast.String()).text("step", r.Step.String()).text("grace", r.Grace.String())
-	return read[Expiry](ctx, c, "/v1/preview/retain", query)
+	// A value that is left out is the present policy's, and a node of an earlier release takes none of a Bound's.
+	status, err := c.Status(ctx)
+	if err != nil {
+		return Expiry{}, err
+	}
+	if r.Bound != (Bound{}) || status.Policy != nil && status.Policy.Bound != (Bound{}) {
+		query.text("total", strconv.Itoa(r.Total)).text("witnesses", strconv.Itoa(r.Witnesses)).text("reach", strconv.FormatBool(r.Reach))
+	}
+	return preview[Expiry](ctx, c, "retain", query)
 }

@@ -91,6 +91,12 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 		time.Sleep(2 * time.Second)
 		return run
 	},
+	"total": func(t *testing.T, plan lab.Plan) *recorded {
+		run := recordAt(t, lab.Up(t, plan), 500)
+		run.retain(withATotal)
+		time.Sleep(12 * time.Second)
+		return run
+	},
 	"split-crash-and-wipe": splitCrashAndWipe,
 }
 

@@ -80,6 +80,17 @@ func (a *adminCommand) run(s *session, args []string) error {
 	return s.answer(done, client.View{}, describe)
 }
 
+// dryRunner returns the node, with a line for each tenth of a long dry run.
+func (s *session) dryRunner() *client.Client {
+	shown := -1
+	return s.node.With(client.OnProgress(func(share float64) {
+		if percent := int(100 * share); percent/10 != shown {
+			shown = percent / 10
+			s.note("Working out what that would do: %d%%", percent)
+		}
+	}))
+}
+
 // saying returns a function that prints one line.
 func (s *session) saying(format string, args ...any) func() {
 	return func() { s.print(format, args...) }

@@ -21,6 +21,9 @@ func init() { commands = append(commands, newRetainCommand) }
 // policyFlags name the values of a policy, in the order of identity.Unset's bits.
 var policyFlags = []string{"claims", "at-least", "step", "keep-count", "grace"}
 
+// boundFlags name those of its bound, in the order of identity.GivesBound's bits.
+var boundFlags = []string{"total", "witnesses", "reach"}
+
 type retainFlags struct {
 	changed func(name string) bool
 	// given holds the defaults where no flag is given.
@@ -36,8 +39,9 @@ func newRetainCommand() *cobra.Command {
 			"--dry-run and export first. The latest policy holds, and without one a lab keeps all.\n" +
 			"A flag that is not given keeps its present value; its default is for a lab with no policy.\n\n" +
 			"A node also keeps every ancestor of a kept claim, all that decides the count of its\n" +
-			"finding, and every retraction.",
-		Example: "  echomem retain\n  echomem retain --claims 200000000 --dry-run\n  echomem retain --all --authority lab/authority.key",
+			"finding, and every retraction. So the store goes on growing, unless the policy has\n" +
+			"--total and --reach.",
+		Example: "  echomem retain\n  echomem retain --claims 100000000 --total 200000000 --reach --dry-run\n  echomem retain --all --authority lab/authority.key",
 		Args:    arguments(0, 0),
 	}
 	flags, first := cmd.Flags(), identity.DefaultRetention
@@ -47,20 +51,25 @@ func newRetainCommand() *cobra.Command {
 	flags.IntVar(&f.given.KeepCount, "keep-count", int(first.KeepCount), "and the findings with at least this count; 0 keeps none for its count")
 	lengthFlag(cmd, "step", &f.given.Step, "let claims go in spans of this much")
 	lengthFlag(cmd, "grace", &f.given.Grace, "wait this long before the first drop, and for a node that is absent")
+	flags.IntVar(&f.given.Total, "total", 0, "keep about this many claims in all, and at least twice --claims; 0 sets no total")
+	flags.IntVar(&f.given.Witnesses, "witnesses", identity.DefaultWitnesses, "with --total, the latest witnesses that a finding keeps while it is still reported")
+	flags.BoolVar(&f.given.Reach, "reach", false, "refuse a relay or derivation with an ancestor from before the horizon; --reach=false ends that")
 	flags.BoolVar(&f.all, "all", false, "keep everything from now on")
 	flags.BoolVar(&f.yes, "yes", false, "set the policy even if it drops over a tenth of what is kept now")
 	flags.BoolVar(&f.now, "now", false, "drop at once, with no grace in which to change your mind; implied if every disk is full")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if f.changed("claims") && f.given.Claims < 1 || f.given.KeepCount < 0 {
 			return errors.New("give --claims of at least 1 and a --keep-count of at least 0, or --all")
+		} else if f.given.Total < 0 || f.given.Witnesses < 1 {
+			return errors.New("give a --total of at least 0, and --witnesses of at least 1")
 		}
 		return nil
 	}
 	retain := adminCommand{change: f.sign, preview: f.preview, show: showPolicy, changesNothing: func() bool {
-		return !f.all && !f.now && !slices.ContainsFunc(policyFlags, f.changed)
+		return !f.all && !f.now && !slices.ContainsFunc(slices.Concat(policyFlags, boundFlags), f.changed)
 	}}
 	retain.addTo(cmd)
-	for _, name := range append([]string{"dry-run", "now"}, policyFlags...) {
+	for _, name := range slices.Concat([]string{"dry-run", "now"}, policyFlags, boundFlags) {
 		cmd.MarkFlagsMutuallyExclusive("all", name)
 	}
 	return cmd
@@ -97,16 +106,28 @@ func (f *retainFlags) policy(s *session) (client.Retention, error) {
 		return f.given, err
 	case status.Policy == nil && !f.changed("claims"):
 		return f.given, errors.New("the lab has no policy yet, so give --claims")
-	case status.Policy == nil:
-		return f.given, nil
 	}
-	p, err := status.Policy.Retention()
+	p := f.given
+	if status.Policy != nil {
+		if p, err = status.Policy.Retention(); err != nil {
+			return p, err
+		}
+	}
 	setIf(f.changed("claims"), &p.Claims, f.given.Claims)
 	setIf(f.changed("at-least"), &p.AtLeast, f.given.AtLeast)
 	setIf(f.changed("keep-count"), &p.KeepCount, f.given.KeepCount)
 	setIf(f.changed("step"), &p.Step, f.given.Step)
 	setIf(f.changed("grace"), &p.Grace, f.given.Grace)
-	return p, err
+	setIf(f.changed("total"), &p.Total, f.given.Total)
+	setIf(f.changed("witnesses") || p.Witnesses == 0, &p.Witnesses, f.given.Witnesses)
+	setIf(f.changed("reach"), &p.Reach, f.given.Reach)
+	setIf(p.Total == 0, &p.Witnesses, 0)
+	if p.Total == 0 && f.changed("witnesses") {
+		return p, errors.New("--witnesses needs a --total; without one a finding keeps them all")
+	} else if p.Total != 0 && p.Total/2 < p.Claims {
+		return p, fmt.Errorf("--total (%d) must be at least twice --claims (%d)", p.Total, p.Claims)
+	}
+	return p, cluster.CheckBound(p.Bound, status.FeatureLevel)
 }
 
 func setIf[T any](given bool, value *T, to T) {
@@ -120,7 +141,7 @@ func (f *retainFlags) preview(s *session, _ []string) error {
 	if err != nil {
 		return err
 	}
-	expiry, err := s.node.PreviewRetain(s.ctx, policy)
+	expiry, err := s.dryRunner().PreviewRetain(s.ctx, policy)
 	if err != nil {
 		return err
 	}
@@ -147,6 +168,11 @@ func (f *retainFlags) sign(s *session, admin *cluster.Admin, _ []string) (cluste
 	}
 	if unset != 0 && s.view().Partial() {
 		s.note("If this node has missed a newer policy, the flags that you did not give keep that one's values, and not those shown.")
+	}
+	for i, name := range boundFlags {
+		if f.changed(name) {
+			unset |= identity.GivesTotal << i
+		}
 	}
 	full, nodes, err := fullNodes(s)
 	if err != nil {
@@ -180,7 +206,7 @@ func fullNodes(s *session) (names []string, nodes int, err error) {
 
 // refuseLargeDrop makes a dry run, and fails if the policy would drop over a tenth of what the present one keeps.
 func refuseLargeDrop(s *session, policy client.Retention) error {
-	e, err := s.node.With(client.RetryFor(0)).PreviewRetain(s.ctx, policy)
+	e, err := s.dryRunner().With(client.RetryFor(0)).PreviewRetain(s.ctx, policy)
 	if client.Temporary(err) {
 		return fmt.Errorf("%w\nThe node could not say what the policy would drop. --yes sets it without asking", err)
 	} else if err == nil && 2*e.Connected <= e.Roster {
@@ -199,6 +225,12 @@ func (s *session) printPolicy(policy client.Retention, now bool) {
 	if policy.KeepCount > 0 {
 		s.print("Findings with a count of %d or more stay too.", policy.KeepCount)
 	}
+	if policy.Total > 0 {
+		s.print("It keeps about %d in all. Beyond that, a finding that is still reported keeps its %d latest witnesses.", policy.Total, max(policy.Witnesses, policy.KeepCount))
+	}
+	if policy.Reach {
+		s.print("A relay or a derivation is refused if it has an ancestor from before the horizon.")
+	}
 	s.print("The rest expire in steps of %v; `echomem status` shows the horizon.", lengthText(policy.Step))
 	if now {
 		s.print("The policy's first drop does not wait. After %v, a drop waits that long for a node that is absent.", lengthText(policy.Grace))
@@ -209,11 +241,14 @@ func (s *session) printPolicy(policy client.Retention, now bool) {
 
 func printExpiry(out io.Writer, e client.Expiry) {
 	if e.Horizon == nil {
-		terminal.Printf(out, "No claim would go. Nothing was changed.")
+		terminal.Printf(out, "No claim would go. Nothing was changed.\n%s", outlook(e))
 		return
 	}
 	var table terminal.Table
 	table.Row("horizon", timeText(*e.Horizon))
+	if e.FarHorizon != nil {
+		table.Row("far horizon", timeText(*e.FarHorizon))
+	}
 	table.Row("would go", terminal.Plural(e.Claims, "claim")+", "+terminal.Bytes(e.Bytes))
 	table.Row("would stay", terminal.Plural(e.Kept, "claim"))
 	table.Row("of them older", e.KeptOld)
@@ -233,5 +268,18 @@ func printExpiry(out io.Writer, e client.Expiry) {
 		}
 		holders.Print(out)
 	}
-	terminal.Printf(out, "\nNothing was changed.")
+	terminal.Printf(out, "\n%s\nNothing was changed.", outlook(e))
+}
+
+// outlook says whether the store would level off, and which flags would make it.
+func outlook(e client.Expiry) string {
+	switch {
+	case e.LevelsOff:
+		return "The store will level off, but for a few claims that each retraction keeps."
+	case len(e.Needs) == 0:
+		return "This node's release cannot bound its store."
+	case slices.Contains(e.Needs, "total"):
+		return fmt.Sprintf("The store will not level off, since findings that count or are still reported keep old claims. Add --%s.", strings.Join(e.Needs, " and --"))
+	}
+	return "The store will not level off if claims go on citing old ones, as a chain of summaries does. Add --reach."
 }

@@ -20,7 +20,9 @@ func newRevokeAgentCommand() *cobra.Command {
 			done, err := admin.RevokeAgent(s.ctx, args[0])
 			return done, s.saying("Revoked agent %s. Its observations no longer count.", args[0]), err
 		},
-		preview: func(s *session, args []string) error { return s.answerFalls(s.node.PreviewRevokeAgent(s.ctx, args[0])) },
+		preview: func(s *session, args []string) error {
+			return s.answerFalls(s.dryRunner().PreviewRevokeAgent(s.ctx, args[0]))
+		},
 	}
 	return revoke.addTo(&cobra.Command{
 		Use:   "agent NAME",
@@ -39,7 +41,9 @@ func newRevokeNodeCommand() *cobra.Command {
 			done, err := admin.RevokeNode(s.ctx, args[0])
 			return done, s.saying("Revoked node %s. The observations signed there no longer count.", args[0]), err
 		},
-		preview: func(s *session, args []string) error { return s.answerFalls(s.node.PreviewRevokeNode(s.ctx, args[0])) },
+		preview: func(s *session, args []string) error {
+			return s.answerFalls(s.dryRunner().PreviewRevokeNode(s.ctx, args[0]))
+		},
 	}
 	return revoke.addTo(&cobra.Command{
 		Use:   "node NAME",

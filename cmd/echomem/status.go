@@ -57,6 +57,9 @@ func statusTable(status client.Status) *terminal.Table {
 	if status.Horizon != nil {
 		table.Field("horizon", timeText(*status.Horizon)+": older claims may have expired")
 	}
+	if status.FarHorizon != nil {
+		table.Field("far horizon", timeText(*status.FarHorizon)+": older witnesses may have expired")
+	}
 	table.Field("digest", status.Digest)
 	table.Field("peer traffic", fmt.Sprintf("%s sent, %s received", terminal.Bytes(status.PeerBytesSent), terminal.Bytes(status.PeerBytesReceived)))
 	table.Field("disk free", terminal.Bytes(status.DiskFree))

@@ -50,7 +50,7 @@ func (f *voidFlags) check() error {
 }
 
 func (f *voidFlags) preview(s *session, args []string) error {
-	falls, err := s.node.PreviewVoid(s.ctx, args[0], f.since, f.until)
+	falls, err := s.dryRunner().PreviewVoid(s.ctx, args[0], f.since, f.until)
 	if err == nil && !s.json {
 		s.printMisdated("This would also void", falls.Misdated)
 	}
@@ -69,7 +69,7 @@ func (f *voidFlags) void(s *session, admin *cluster.Admin, args []string) (done 
 	if err != nil || f.datedOnly {
 		return done, describe, err
 	}
-	falls, err := s.node.With(client.Stale()).PreviewVoid(s.ctx, agent, f.since, f.until)
+	falls, err := s.dryRunner().With(client.Stale()).PreviewVoid(s.ctx, agent, f.since, f.until)
 	if err == nil && len(falls.Misdated.Spans) > 0 {
 		done, err = admin.Void(s.ctx, agent, falls.Misdated.Spans...)
 	}

@@ -64,7 +64,7 @@ func notEnrolled(field, name string) error {
 	return refuseField(client.ProblemNotFound, field, "none is enrolled as %.100q", name)
 }
 
-func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ error) {
+func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ error) {
 	since, err := parseLowerBound("since", params.Since)
 	if err != nil {
 		return none, err
@@ -81,11 +81,11 @@ func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ 
 		return none, notEnrolled("agent", params.Agent)
 	}
 	span := identity.Void{Since: since, Until: until - 1} // a void's record includes its end
-	misdated, err := s.Queries.Misdated(c, params.Agent, s.Node, span)
+	misdated, err := s.Queries.Misdated(j, params.Agent, s.Node, span)
 	if err != nil {
 		return none, err
 	}
-	falls, err := s.preview(c, view.IfVoided(params.Agent, append(misdated.Spans, span)...))
+	falls, err := s.preview(j, view.IfVoided(params.Agent, append(misdated.Spans, span)...))
 	if misdated.Claims+misdated.Uncovered == 0 {
 		return falls, err
 	}
@@ -98,7 +98,7 @@ func (s *server) previewVoid(c *call, params *voidParams) (none client.Falls, _ 
 	return falls, err
 }
 
-func (s *server) previewRevoke(c *call, params *revokeParams) (none client.Falls, _ error) {
+func (s *server) previewRevoke(j *job, params *revokeParams) (none client.Falls, _ error) {
 	view := s.Registry.View()
 	if (params.Agent == "") == (params.Node == "") {
 		return none, invalid("agent", "or node is required, but not both")
@@ -107,18 +107,18 @@ func (s *server) previewRevoke(c *call, params *revokeParams) (none client.Falls
 		if _, known := view.Node(params.Node); !known {
 			return none, notEnrolled("node", params.Node)
 		}
-		return s.preview(c, view.IfNodeRevoked(params.Node))
+		return s.preview(j, view.IfNodeRevoked(params.Node))
 	}
 	if _, known := view.Agent(params.Agent); !known {
 		return none, notEnrolled("agent", params.Agent)
 	}
-	return s.preview(c, view.IfAgentRevoked(params.Agent))
+	return s.preview(j, view.IfAgentRevoked(params.Agent))
 }
 
-func (s *server) preview(c *call, after *identity.View) (client.Falls, error) {
-	found, err := s.Queries.Preview(c, after, client.MaxLimit)
+func (s *server) preview(j *job, after *identity.View) (client.Falls, error) {
+	found, err := s.Queries.Preview(j, after, client.MaxLimit, j.report)
 	falls := mapped(found.Findings, func(f query.Fall) client.Fall {
 		return client.Fall{Finding: findingOf(f.Finding), CountAfter: f.CountAfter}
 	})
-	return client.Falls{Claims: found.Claims, Total: found.Total, Findings: falls, Raised: found.Raised, View: c.view()}, err
+	return client.Falls{Claims: found.Claims, Total: found.Total, Findings: falls, Raised: found.Raised, View: j.view()}, err
 }

@@ -9,6 +9,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 )
@@ -35,6 +36,11 @@ func refuseExpired(field string, horizon uint64, what string) error {
 	return refuseField(client.ProblemExpired, field, "%s is from before this node's horizon, %s", what, horizonOf(horizon).Format(time.RFC3339))
 }
 
+func refuseOutOfReach(e *publish.OutOfReachError) error {
+	return refuseField(client.ProblemOutOfReach, "parents", "%s is or rests on a claim from before this node's horizon, %s, and the lab's policy "+
+		"lets nothing new rest on those; name it in about instead, or observe it afresh", e.Parent, horizonOf(e.Horizon).Format(time.RFC3339))
+}
+
 // notHeld is the refusal for an id that a read has just failed to find.
 func (s *server) notHeld(field string, id claim.ID) error {
 	if horizon := s.Collector.Horizon(); id.Clock() < horizon {
@@ -57,7 +63,8 @@ func policyOf(p identity.Policy) *client.Policy {
 	}
 	return &client.Policy{
 		Claims: int(p.Claims), AtLeast: p.AtLeast.String(), KeepCount: int(p.KeepCount), Step: p.Step.String(), Grace: p.Grace.String(),
-		Now: p.Now, SignedAt: time.UnixMicro(int64(p.Issued)).UTC(),
+		Bound: client.Bound{Total: int(p.Total), Witnesses: int(p.Witnesses), Reach: p.Reach},
+		Now:   p.Now, SignedAt: time.UnixMicro(int64(p.Issued)).UTC(),
 	}
 }
 
@@ -67,6 +74,22 @@ type retainParams struct {
 	Step      string `query:"step" doc:"What the horizon is a multiple of. By default 1h."`
 	KeepCount string `query:"keep_count" doc:"And the findings with at least this count. By default 2; 0 keeps none for its count."`
 	Grace     string `query:"grace" doc:"How long the policy waits before its first drop, and a drop waits for an absent node. By default 1h."`
+	Total     string `query:"total" doc:"Keep about this many claims in all, and at least twice claims. By default 0, which sets no total."`
+	Witnesses string `query:"witnesses" doc:"How many witnesses the total leaves to a finding that is still reported. By default 8."`
+	Reach     string `query:"reach" enum:"true,false" doc:"Refuse a relay or a derivation that has an ancestor from before the horizon."`
+}
+
+// parseCount puts a number in the place of a value, if one is given.
+func parseCount[T uint32 | uint64](field, text string, value *T) error {
+	if text == "" {
+		return nil
+	}
+	count, err := strconv.ParseUint(text, 10, 64)
+	*value = T(count)
+	if err != nil || uint64(*value) != count {
+		return invalid(field, "is not a count, such as 2")
+	}
+	return nil
 }
 
 // over returns a policy with the values that are given in place of its own.
@@ -75,18 +98,19 @@ func (params *retainParams) over(present identity.Policy) (identity.Retention, e
 	if policy.Claims = cmp.Or(params.Claims, policy.Claims); policy.Claims == 0 {
 		return policy, invalid("claims", "is needed, and must be at least 1")
 	}
-	if params.KeepCount != "" {
-		count, err := strconv.ParseUint(params.KeepCount, 10, 32)
-		policy.KeepCount = uint32(count)
-		if err != nil {
-			return policy, invalid("keep_count", "is not a count, such as 2")
-		}
+	err := cmp.Or(parseCount("keep_count", params.KeepCount, &policy.KeepCount), parseCount("total", params.Total, &policy.Total),
+		parseCount("witnesses", params.Witnesses, &policy.Witnesses))
+	if err != nil {
+		return policy, err
 	}
+	if params.Reach != "" {
+		policy.Reach = params.Reach == "true"
+	}
+	policy.Bound = policy.Normal()
 	for _, length := range []struct {
 		field, text string
 		value       *time.Duration
 	}{{"at_least", params.AtLeast, &policy.AtLeast}, {"step", params.Step, &policy.Step}, {"grace", params.Grace, &policy.Grace}} {
-		var err error
 		if *length.value, err = time.ParseDuration(cmp.Or(length.text, length.value.String())); err != nil {
 			return policy, invalid(length.field, "is not a length of time, such as 24h")
 		}
@@ -97,19 +121,31 @@ func (params *retainParams) over(present identity.Policy) (identity.Retention, e
 	return policy, nil
 }
 
-func (s *server) previewRetain(c *call, params *retainParams) (client.Expiry, error) {
+// needsOf names the values without which a store does not level off.
+func needsOf(b identity.Bound) (names []string) {
+	if b.Total == 0 {
+		names = append(names, "total")
+	}
+	if !b.Reach {
+		names = append(names, "reach")
+	}
+	return names
+}
+
+func (s *server) previewRetain(j *job, params *retainParams) (client.Expiry, error) {
 	policy, err := params.over(s.Registry.View().Policy())
 	if err != nil {
 		return client.Expiry{}, err
 	}
 	now := s.Mesh.Now()
-	f, err := s.Collector.Forecast(c, policy, uint64(now.UnixMicro()))
+	f, err := s.Collector.Forecast(j, policy, uint64(now.UnixMicro()), j.report)
 	var fullAt *time.Time
 	if days := float64(f.Room) / float64(f.BytesPerDay); days < 100*365 {
 		fullAt = new(now.Add(time.Duration(days * float64(24*time.Hour))).UTC().Truncate(time.Second))
 	}
 	return client.Expiry{
-		Horizon: horizonOf(f.Horizon), Claims: f.Claims, Bytes: f.Bytes, Kept: f.Kept, KeptOld: f.KeptOld, View: c.view(),
+		Horizon: horizonOf(f.Horizon), Claims: f.Claims, Bytes: f.Bytes, Kept: f.Kept, KeptOld: f.KeptOld, View: j.view(),
+		FarHorizon: horizonOf(f.Far), LevelsOff: policy.LevelsOff(), Needs: needsOf(policy.Bound),
 		KeptNow: f.KeptNow, NewlyDropped: f.NewlyDropped, OldClaimsPerDay: f.ClaimsPerDay, OldBytesPerDay: f.BytesPerDay, DiskFullAt: fullAt,
 		Holders: mapped(f.Holders, func(h retention.Holder) client.Holder {
 			return client.Holder{ID: h.ID.String(), Agent: h.Agent, Subject: h.Subject, Holds: h.Holds}

@@ -38,7 +38,11 @@ func newMetrics(config Config) *metrics {
 	return m
 }
 
-func (m *metrics) refused(r *refusal) { m.refusals.WithLabelValues(strconv.Itoa(r.Status)).Inc() }
+func (m *metrics) refused(r *refusal) {
+	if r.Type != client.ProblemInProgress {
+		m.refusals.WithLabelValues(strconv.Itoa(r.Status)).Inc()
+	}
+}
 
 // nodeCollector reads the store and the mesh once for each scrape.
 type nodeCollector struct{ Config }

@@ -60,7 +60,8 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 		PeerBytesSent: peers.BytesSent, PeerBytesReceived: peers.BytesReceived,
 		Uplink: peers.Uplink, SecondUplink: peers.SecondUplink, Children: peers.Children, LinkChanges: peers.LinkChanges,
 		DiskFree: stats.DiskFree, DiskFull: stats.Full, Horizon: horizonOf(horizon), Loosened: horizonOf(loosened), LoosenedAt: horizonOf(loosenedAt),
-		Policy: policyOf(s.Registry.View().Policy()), LabTime: s.Mesh.Now().UTC().Truncate(time.Microsecond),
+		FarHorizon: horizonOf(s.Collector.FarHorizon()),
+		Policy:     policyOf(s.Registry.View().Policy()), LabTime: s.Mesh.Now().UTC().Truncate(time.Microsecond),
 	}, err
 }
 

@@ -21,12 +21,8 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 )
 
-// Deadlines bound the work behind one answer. Past them it is 503, never a partial number.
-const (
-	readDeadline = 5 * time.Second
-	// previewDeadline allows for all of an agent's claims, within the minute that clients wait.
-	previewDeadline = 50 * time.Second
-)
+// readDeadline bounds the work behind one answer. Past it that is 503, never a partial number.
+const readDeadline = 5 * time.Second
 
 // route describes one operation: who may call it, when, and how it is documented.
 type route struct {
@@ -117,14 +113,6 @@ func answer[I, O any](s *server, r route, handler func(*call, *I) (O, error)) {
 // read registers a GET of claims or findings, which a node that is catching up refuses.
 func read[I, O any](s *server, id, path, summary string, handler func(*call, *I) (O, error)) {
 	answer(s, route{id: id, method: http.MethodGet, path: path, summary: summary, current: true}, handler)
-}
-
-// dryRun registers a read that says what a record would do.
-func dryRun[I, O any](s *server, record, summary string, handler func(*call, *I) (O, error)) {
-	answer(s, route{
-		id: "preview-" + record, method: http.MethodGet, path: "/v1/preview/" + record, summary: summary,
-		current: true, deadline: previewDeadline,
-	}, inTurn(s, handler))
 }
 
 // admit decides whether a call may run.

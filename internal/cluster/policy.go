@@ -32,7 +32,14 @@ func (a *Admin) Void(ctx context.Context, name string, spans ...client.Span) (Ch
 
 // Retain replaces the lab's policy. The zero policy keeps everything.
 func (a *Admin) Retain(ctx context.Context, policy client.Retention) (Change, error) {
-	return a.Amend(ctx, policy, 0)
+	registry, err := a.records(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	if policy.Bound == (client.Bound{}) && registry.Policy().Bound == (identity.Bound{}) {
+		return a.amend(ctx, registry, policy, 0)
+	}
+	return a.amend(ctx, registry, policy, identity.GivesBound)
 }
 
 // Amend is Retain, but the unset fields keep the values of the lab's latest policy, even one that the node has missed.
@@ -41,14 +48,30 @@ func (a *Admin) Amend(ctx context.Context, policy client.Retention, unset identi
 	if err != nil {
 		return Change{}, err
 	}
+	return a.amend(ctx, registry, policy, unset)
+}
+
+func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy client.Retention, unset identity.Unset) (Change, error) {
+	if err := CheckBound(policy.Bound, registry.View().Level()); err != nil {
+		return Change{}, err
+	}
 	record, err := a.authority.Amend(registry.Policy(), identity.Retention{
 		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace,
 		KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
+		Bound:     identity.Bound{Total: uint64(policy.Total), Witnesses: uint32(min(uint64(policy.Witnesses), math.MaxUint32)), Reach: policy.Reach},
 	}, unset)
 	if err != nil {
 		return Change{}, err
 	}
 	return a.send(ctx, record)
+}
+
+// CheckBound refuses a bound that some node of a lab at a feature level might pass over.
+func CheckBound(b client.Bound, level int) error {
+	if b != (client.Bound{}) && level < identity.BoundLevel {
+		return fmt.Errorf("--total and --reach need feature level %d, and the lab is at %d; see `echomem upgrade status`", identity.BoundLevel, level)
+	}
+	return nil
 }
 
 // Withhold hides a claim's body and evidence or, for a relay, its source's.

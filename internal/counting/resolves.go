@@ -59,8 +59,15 @@ func (r *Reckoning) lateness(i int32) uint64 {
 	b := r.basisOf(i)
 	at := b.newest
 	for _, u := range b.uses {
-		lead, _ := u.names()
-		at = max(at, r.byNumber[r.byNumber[lead].act].reported, r.byNumber[cmp.Or(u.Report, u.Run)].reported)
+		for _, number := range r.dating(u.Label) {
+			at = max(at, r.byNumber[number].reported)
+		}
 	}
 	return at
+}
+
+// dating returns a label's act, and its report or else its run.
+func (r *Reckoning) dating(l Label) [2]uint32 {
+	lead, _ := l.names()
+	return [2]uint32{r.byNumber[lead].act, cmp.Or(l.Report, l.Run)}
 }

@@ -161,7 +161,7 @@ func (a *Authority) Retain(policy Retention) ([]byte, error) {
 // the latest, every node takes them from the latest instead.
 func (a *Authority) Amend(present Policy, given Retention, unset Unset) ([]byte, error) {
 	s := given.Over(present.Retention, unset).statement()
-	s.Replaces, s.Unset = present.Issued, unset
+	s.Replaces, s.Unset, s.Bound.Given = present.Issued, uint8(unset), uint8(unset>>8)
 	return a.issue(s)
 }
 

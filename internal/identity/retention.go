@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,7 +23,30 @@ type Retention struct {
 	KeepCount uint32 `cbor:"3,keyasint"`
 	// Grace is how long a new policy waits before its first drop, and how long a drop waits for an absent node.
 	Grace time.Duration `cbor:"-"`
+	Bound `cbor:"-"`
 }
+
+// BoundLevel is the feature level from which a policy may have a Bound. An earlier release would pass over it.
+const BoundLevel = 3
+
+// Bound is what makes a store level off. The zero value is none.
+type Bound struct {
+	// Total is about how many claims are kept in all, or 0.
+	Total uint64 `cbor:"0,keyasint,omitempty"`
+	// Witnesses is how many a Total leaves to a finding that is still reported. It is 0 without one.
+	Witnesses uint32 `cbor:"1,keyasint,omitempty"`
+	// Reach refuses a relay or a derivation that has an ancestor from before the horizon.
+	Reach bool `cbor:"2,keyasint,omitempty"`
+}
+
+// signedBound is a Bound in a record, with the high byte of an Unset.
+type signedBound struct {
+	Bound
+	Given uint8 `cbor:"3,keyasint,omitempty"`
+}
+
+// DefaultWitnesses is the Witnesses of a policy that has a Total, and names none.
+const DefaultWitnesses = 8
 
 // DefaultGrace is the grace of a policy that names none.
 const DefaultGrace = time.Hour
@@ -31,7 +55,16 @@ const DefaultGrace = time.Hour
 var DefaultRetention = Retention{AtLeast: 24 * time.Hour, Step: time.Hour, KeepCount: 2, Grace: DefaultGrace}
 
 // Unset has a bit for each of a Retention's fields that an operator did not give, in their order and from the lowest.
-type Unset uint8
+type Unset uint16
+
+// The fields of a Bound are unset unless they have these bits, so that a policy without one is signed as it always was.
+const (
+	GivesTotal Unset = 1 << (8 + iota)
+	GivesWitnesses
+	GivesReach
+
+	GivesBound = GivesTotal | GivesWitnesses | GivesReach
+)
 
 // SkipGrace is the one bit of an Unset that is no field's: it signs a Policy's Now. No release refuses a record for it.
 const SkipGrace Unset = 1 << 7
@@ -42,6 +75,7 @@ func (r Retention) Over(present Retention, unset Unset) Retention {
 	r = Retention{
 		pick(unset&1, present.Claims, r.Claims), pick(unset&2, present.AtLeast, r.AtLeast), pick(unset&4, present.Step, r.Step),
 		pick(unset&8, present.KeepCount, r.KeepCount), pick(unset&16, present.Grace, r.Grace),
+		Bound{pick(^unset&GivesTotal, present.Total, r.Total), pick(^unset&GivesWitnesses, present.Witnesses, r.Witnesses), pick(^unset&GivesReach, present.Reach, r.Reach)}.Normal(),
 	}
 	if r.Claims == 0 {
 		return Retention{}
@@ -49,11 +83,26 @@ func (r Retention) Over(present Retention, unset Unset) Retention {
 	return r
 }
 
+// LevelsOff reports whether nothing stays for good but what retractions and voids keep.
+func (b Bound) LevelsOff() bool { return b.Total != 0 && b.Reach }
+
+// Normal gives a Total its default Witnesses, and leaves none without one.
+func (b Bound) Normal() Bound {
+	b.Witnesses = cmp.Or(b.Witnesses, DefaultWitnesses)
+	if b.Total == 0 {
+		b.Witnesses = 0
+	}
+	return b
+}
+
+// KeptWitnesses is Witnesses, or more if a finding would otherwise lose the count for which it is kept.
+func (r Retention) KeptWitnesses() uint32 { return max(r.Witnesses, r.KeepCount) }
+
 // ended returns the values that a policy which keeps everything hands on, if it follows r, to one whose signer had missed
 // it. That signer meant r's, and would else have got the defaults, so each is whichever of the two keeps more.
 func (r Retention) ended() Retention {
 	d := DefaultRetention
-	return Retention{0, max(r.AtLeast, d.AtLeast), max(r.Step, d.Step), min(cmp.Or(r.KeepCount, d.KeepCount), d.KeepCount), max(r.Grace, d.Grace)}
+	return Retention{0, max(r.AtLeast, d.AtLeast), max(r.Step, d.Step), min(cmp.Or(r.KeepCount, d.KeepCount), d.KeepCount), max(r.Grace, d.Grace), Bound{}}
 }
 
 func pick[T any](unset Unset, present, given T) T {
@@ -69,12 +118,13 @@ func (r Retention) KeepsMoreThan(other Retention) bool {
 		return other.Claims != 0
 	}
 	return r.Claims > other.Claims || r.AtLeast > other.AtLeast || other.Step%r.Step != 0 ||
-		r.KeepCount > 0 && (other.KeepCount == 0 || r.KeepCount < other.KeepCount)
+		r.KeepCount > 0 && (other.KeepCount == 0 || r.KeepCount < other.KeepCount) ||
+		other.Total > 0 && (r.Total == 0 || r.Total > other.Total || r.KeptWitnesses() > other.KeptWitnesses())
 }
 
 func (r Retention) statement() statement {
-	s := statement{Kind: retention, Policy: r}
-	s.Policy.Grace = 0
+	s := statement{Kind: retention, Policy: r, Bound: signedBound{Bound: r.Bound}}
+	s.Policy.Grace, s.Policy.Bound = 0, Bound{}
 	if r != (Retention{}) {
 		s.ExtraGrace = r.Grace - DefaultGrace
 	}
@@ -83,11 +133,14 @@ func (r Retention) statement() statement {
 
 func (s statement) policy() Retention {
 	r := s.Policy
+	r.Bound = s.Bound.Bound
 	if r != (Retention{}) || s.ExtraGrace != 0 {
 		r.Grace = DefaultGrace + s.ExtraGrace
 	}
 	return r
 }
+
+func (s statement) unset() Unset { return Unset(s.Bound.Given)<<8 | Unset(s.Unset) }
 
 // Policy is a Retention that the authority has signed.
 type Policy struct {
@@ -120,10 +173,13 @@ func policiesOf(records []*record) (policies []Policy) {
 	for i, r := range records {
 		next := Policy{Retention: r.policy(), Issued: max(r.Issued, last.Issued+1), Loosened: last.Loosened}
 		if last.Issued > r.Replaces { // its signer had not seen the last, so it took what it was not given from an older one
-			next.Retention = next.Over(values, r.Unset)
+			next.Retention = next.Over(values, r.unset())
+			if next.Total != 0 {
+				next.Total = max(next.Total, 2*next.Claims)
+			}
 		}
-		next.Now = r.Unset&SkipGrace != 0 && next.Retention == r.policy() // only for the values that its signer saw
-		if next.Retention != r.policy() {                                 // a cut that was made by the signed values must not pass for one of these
+		next.Now = r.unset()&SkipGrace != 0 && next.Retention == r.policy() // only for the values that its signer saw
+		if next.Retention != r.policy() {                                   // a cut that was made by the signed values must not pass for one of these
 			next.Issued += uint64(i)
 		}
 		if next.Retention != r.policy() || next.KeepsMoreThan(last.Retention) {
@@ -178,6 +234,10 @@ func (r Retention) Check() error {
 		return errors.New("the grace cannot be negative")
 	case r.Step < time.Second || r.Step%time.Second != 0:
 		return errors.New("the step must be a whole number of seconds, and at least one")
+	case r.Total != 0 && r.Total/2 < r.Claims:
+		return fmt.Errorf("the total must be at least twice the %d newest claims that are kept", r.Claims)
+	case r.Bound != r.Normal():
+		return errors.New("a number of witnesses goes with a total, and must be at least one")
 	}
 	return nil
 }

@@ -121,6 +121,9 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 	}
 	if err := s.signInItsForm(p, r); err != nil {
 		return err
+	}
+	if err := s.checkReach(p, r); err != nil {
+		return err
 	} else if !r.hasSide(p) {
 		return s.checkUnordered(p, r)
 	}

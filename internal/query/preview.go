@@ -24,8 +24,8 @@ type Fall struct {
 }
 
 // Preview compares the counts with those that more records would give, given the records that
-// identity.View.IfVoided and its like return. It lists up to limit findings.
-func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int) (Preview, error) {
+// identity.View.IfVoided and its like return. It lists up to limit findings, and tells progress about what share of its work is done.
+func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int, progress func(float64)) (Preview, error) {
 	return Answer(ctx, q, func(v *View) (p Preview, err error) {
 		after := v.Tally.CensusOf(records)
 		var touched []uint64
@@ -34,6 +34,9 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int)
 		}
 		falling, countsAfter := map[int][]uint64{}, map[uint64]int{}
 		for i, finding := range touched {
+			if i%1024 == 0 {
+				progress(float64(i) / float64(len(touched)))
+			}
 			s, err := v.Latest(finding)
 			if err = cmp.Or(err, v.Pace(i)); err != nil {
 				return p, err

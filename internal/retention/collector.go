@@ -62,19 +62,24 @@ func NewCollector(s *store.Store, q *query.Queries, policy func() identity.Polic
 	return c
 }
 
-// cutBytes is the size of a Cut in a note.
-const cutBytes = 24
+// A note has a Cut but for its Far, then any spans, and then the Far unless that is 0.
+const cutBytes, farBytes = 24, 8
+
+var spanBytes = binary.Size(Span{})
 
 // noteOf keeps what a cut has spared with it, so that a node which comes back hears of that from any peer, whoever has restarted.
 func noteOf(cut Cut, awaited Awaited) []byte {
-	note, _ := binary.Append(nil, binary.BigEndian, cut) // the sizes are fixed
+	note, _ := binary.Append(nil, binary.BigEndian, []uint64{cut.Policy, cut.Horizon, cut.Round}) // the sizes are fixed
 	note, _ = binary.Append(note, binary.BigEndian, []Span(awaited))
+	if cut.Far != 0 {
+		note = binary.BigEndian.AppendUint64(note, cut.Far)
+	}
 	return note
 }
 
 func awaitedIn(note []byte) Awaited {
 	note = note[min(cutBytes, len(note)):]
-	spans := make([]Span, len(note)/binary.Size(Span{}))
+	spans := make([]Span, len(note)/spanBytes)
 	_, _ = binary.Decode(note, binary.BigEndian, spans) // it is long enough
 	return spans
 }
@@ -85,15 +90,25 @@ func (c *Collector) Cut() Cut {
 	if len(note) < cutBytes { // it has never dropped
 		return Cut{}
 	}
-	return Cut{binary.BigEndian.Uint64(note), binary.BigEndian.Uint64(note[8:]), binary.BigEndian.Uint64(note[16:])}
+	cut := Cut{Policy: binary.BigEndian.Uint64(note), Horizon: binary.BigEndian.Uint64(note[8:]), Round: binary.BigEndian.Uint64(note[16:])}
+	if (len(note)-cutBytes)%spanBytes == farBytes {
+		cut.Far = binary.BigEndian.Uint64(note[len(note)-farBytes:])
+	}
+	return cut
 }
 
 // Horizon returns the clock before which claims may be gone, or 0. Call it after a read, to know whether what that did not find has expired.
-func (c *Collector) Horizon() uint64 {
+func (c *Collector) Horizon() uint64 { return c.inForce().Horizon }
+
+// FarHorizon returns the clock before which a count keeps nothing, or 0.
+func (c *Collector) FarHorizon() uint64 { return c.inForce().Far }
+
+// inForce is Cut, or none if a looser policy has ended that.
+func (c *Collector) inForce() Cut {
 	if cut := c.Cut(); cut.Policy >= c.policy().Loosened {
-		return cut.Horizon
+		return cut
 	}
-	return 0
+	return Cut{}
 }
 
 // SetBounds notes the Machine's Sealed and Reach.

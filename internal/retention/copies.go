@@ -14,6 +14,9 @@ func (c *Collector) expired(w *pool.Waiting, parents []uint64, clock uint64) boo
 	if !c.lapsed(clock) || c.spared.Load().Covers(store.Prefix(w.ID[:])) {
 		return false
 	}
+	if clock < c.Cut().Far {
+		policy.KeepCount = 0
+	}
 	kept, err := c.wouldKeep(&w.Claim, parents, int(policy.KeepCount))
 	return !kept && err == nil
 }

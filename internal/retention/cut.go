@@ -22,11 +22,13 @@ type Cut struct {
 	Horizon uint64
 	// Round tells apart the cuts of one horizon. Another takes the old claims that have come since the last, or that it had to spare.
 	Round uint64
+	// Far is the far horizon, before which a count keeps nothing. It is no later than Horizon, and 0 unless the policy has a Total.
+	Far uint64
 }
 
 // Before orders cuts, by policy first.
 func (c Cut) Before(d Cut) bool {
-	return cmp.Or(cmp.Compare(c.Policy, d.Policy), cmp.Compare(c.Horizon, d.Horizon), cmp.Compare(c.Round, d.Round)) < 0
+	return cmp.Or(cmp.Compare(c.Policy, d.Policy), cmp.Compare(c.Horizon, d.Horizon), cmp.Compare(c.Round, d.Round), cmp.Compare(c.Far, d.Far)) < 0
 }
 
 func later(c, d Cut) Cut {
@@ -54,22 +56,37 @@ func horizonOf(p identity.Retention, now, least uint64, count Counter) uint64 {
 	return step * (first + uint64(sort.Search(int(latest-first), func(i int) bool { return !allows(first + uint64(i) + 1) })))
 }
 
-// A marking goes over all that a node holds, so it waits until one claim in this many is due.
-const worthShare = 4
+// cutOf returns the horizons that a policy allows after a cut. The far one leaves room in
+// the policy's Total for as many claims from before it as that cut has kept.
+func cutOf(p identity.Retention, last Cut, now uint64, count Counter) Cut {
+	cut := Cut{Horizon: horizonOf(p, now, last.Horizon, count)}
+	if p.Total != 0 {
+		p.Claims = max(p.Claims, p.Total-min(p.Total, count(last.Far)))
+		cut.Far = horizonOf(p, now, last.Far, count)
+	}
+	return cut
+}
+
+// A marking goes over all that a node holds, so it waits until one claim in worthShare is due, or one in farShare is over the total.
+const worthShare, farShare = 4, 10
 
 // Propose returns the cut that should come after one, or that same one. Unjudged counts the claims before its horizon that it did not judge.
 // If a marking is cheap just now, any gain is worth one.
 func Propose(p identity.Policy, last Cut, now, unjudged uint64, cheap bool, count Counter) Cut {
-	next := Cut{Policy: p.Issued, Horizon: horizonOf(p.Retention, now, last.Horizon, count)}
+	next := cutOf(p.Retention, last, now, count)
+	next.Policy = p.Issued
+	over := count(next.Far) - count(last.Far)
 	switch {
 	case next.Horizon == 0:
 		return last
 	case next.Policy != last.Policy:
 		return next
-	case !cheap && (count(next.Horizon)-count(last.Horizon)+unjudged)*worthShare < count(now+1):
+	case !cheap && (count(next.Horizon)-count(last.Horizon)+unjudged)*worthShare < count(now+1) && over*farShare < count(now+1):
+		return last
+	case next.Horizon == last.Horizon && unjudged+over == 0:
 		return last
 	case next.Horizon == last.Horizon:
-		next.Round = last.Round + min(unjudged, 1)
+		next.Round = last.Round + 1
 	}
 	return next
 }

@@ -1,28 +1,20 @@
 package retention
 
 import (
-	"cmp"
 	"context"
-	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention/marking"
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
-const (
-	// mostHolders is how many claims a Forecast names.
-	mostHolders = 10
-	day         = 24 * time.Hour
-	// Growth is measured over this much time before the horizon, or as much as the store has.
-	growthSpan = 7 * day
-)
+// mostHolders is how many claims a Forecast names.
+const mostHolders = 10
 
 // Forecast is what a policy would let go from a store.
 type Forecast struct {
-	Horizon       uint64 // 0 if there would be none
+	Horizon, Far  uint64 // 0 if there would be none
 	Claims, Bytes uint64 // that would go; the bytes are those of the log
 	Kept, KeptOld uint64
 	// KeptNow is how many the present policy keeps, and NewlyDropped how many of those would go.
@@ -38,23 +30,27 @@ type Holder struct {
 	Holds uint64
 }
 
-// Forecast marks as a cut would at a time, and changes nothing.
-func (c *Collector) Forecast(ctx context.Context, policy identity.Retention, now uint64) (f Forecast, err error) {
-	present, presentHorizon := c.policy(), uint64(0)
+// Forecast marks as a cut would at a time, and changes nothing. It tells progress about what share of its work is done.
+func (c *Collector) Forecast(ctx context.Context, policy identity.Retention, now uint64, progress func(float64)) (f Forecast, err error) {
+	present, last := c.policy().Retention, c.inForce()
+	var cut, presentCut Cut
 	err = c.withCounter(func(count Counter) {
-		f.Horizon = horizonOf(policy, now, 0, count)
-		if present.Expires() {
-			presentHorizon = horizonOf(present.Retention, now, c.Horizon(), count)
+		cut = cutOf(policy, Cut{}, now, count)
+		if policy.Total != 0 && !policy.KeepsMoreThan(present) {
+			cut = cutOf(policy, last, now, count)
+		}
+		if present.Claims != 0 {
+			presentCut = cutOf(present, last, now, count)
 		}
 	})
 	if err != nil {
 		return f, err
 	}
 	err = c.survey(func(v survey) error {
-		m, old, err := v.mark(ctx, policy, f.Horizon)
+		m, old, err := v.reporting(progress, 0, 0.5).mark(ctx, policy, cut)
 		goesNow := m
-		if err == nil && (present.KeepCount != policy.KeepCount || presentHorizon != f.Horizon) {
-			goesNow, _, err = v.mark(ctx, present.Retention, presentHorizon)
+		if err == nil && (present.KeepCount != policy.KeepCount || present.KeptWitnesses() != policy.KeptWitnesses() || presentCut != cut) {
+			goesNow, _, err = v.reporting(progress, 0.5, 0.7).mark(ctx, present, presentCut)
 		}
 		if err != nil {
 			return err
@@ -64,44 +60,25 @@ func (c *Collector) Forecast(ctx context.Context, policy identity.Retention, now
 		f.Claims, f.KeptNow, f.NewlyDropped = m.Doomed.Len(), held-goesNow.Doomed.Len(), newly.Len()
 		f.Kept, f.KeptOld = held-f.Claims, old.Len()-f.Claims
 		if old.Len() == 0 {
-			f.Horizon = 0
 			return nil
 		}
-		if f.Bytes, err = v.Ledger.LogBytes(m.Doomed); err == nil {
-			f.Holders, err = c.holders(ctx, v, m)
+		f.Horizon, f.Far = cut.Horizon, cut.Far
+		if f.Bytes, err = v.Ledger.LogBytes(m.Doomed); err != nil {
+			return err
 		}
-		return cmp.Or(err, c.measureGrowth(ctx, v, m.Doomed, &f))
+		if f.Holders, err = c.holders(ctx, v.reporting(progress, 0.7, 0.95), m); err != nil {
+			return err
+		}
+		return c.measureGrowth(ctx, v, policy.Bound, m.Doomed, &f)
 	})
 	return f, err
 }
 
-func (v survey) mark(ctx context.Context, policy identity.Retention, horizon uint64) (m *marking.Marking, old *seqset.Set, err error) {
-	if old, err = v.before(ctx, horizon); err == nil {
-		m, err = marking.Start(ctx, v, old, old.Clone(), int(policy.KeepCount))
+func (v survey) mark(ctx context.Context, policy identity.Retention, cut Cut) (m *marking.Marking, old *seqset.Set, err error) {
+	if old, err = v.before(ctx, cut.Horizon); err == nil {
+		m, err = v.start(ctx, policy, cut, old, old.Clone())
 	}
 	return m, old, err
-}
-
-func (c *Collector) measureGrowth(ctx context.Context, v survey, doomed *seqset.Set, f *Forecast) error {
-	from, since := f.Horizon-min(f.Horizon, uint64(growthSpan.Microseconds())), f.Horizon
-	stay := new(seqset.Set)
-	err := v.scan(ctx, from, f.Horizon, func(id []byte, seq uint64) {
-		var first claim.ID
-		copy(first[:], id)
-		since = min(since, first.Clock())
-		if !doomed.Contains(seq) {
-			stay.Add(seq)
-		}
-	})
-	if err != nil || stay.Len() == 0 {
-		return err
-	}
-	bytes, err := v.Ledger.LogBytes(stay)
-	stats, days := c.store.Stats(), float64(f.Horizon-since)/float64(day.Microseconds())
-	withIndex := 1 + float64(stats.IndexBytes)/float64(max(1, stats.LogBytes))
-	f.ClaimsPerDay, f.BytesPerDay = uint64(float64(stay.Len())/days), uint64(float64(bytes)*withIndex/days)
-	f.Room = stats.DiskFree + uint64(float64(f.Bytes)*withIndex)
-	return err
 }
 
 func (c *Collector) holders(ctx context.Context, v survey, m *marking.Marking) (holders []Holder, err error) {

@@ -102,7 +102,7 @@ func TestACutThatNoNodeIsAtNeedsNoGrace(t *testing.T) {
 func TestACutWaitsUntilAQuarterIsDue(t *testing.T) {
 	policy := identity.Policy{Retention: identity.Retention{Claims: 750, Step: time.Second}, Issued: 2}
 	count := func(before uint64) uint64 { return min(before, 1000*second) / second } // the horizon may be 250
-	at := func(policy, horizon, round uint64) Cut { return Cut{policy, horizon * second, round} }
+	at := func(policy, horizon, round uint64) Cut { return Cut{policy, horizon * second, round, 0} }
 	for what, c := range map[string]struct {
 		last, want Cut
 		unjudged   uint64

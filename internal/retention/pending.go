@@ -70,7 +70,7 @@ func (c *Collector) mark(ctx context.Context, task Task) error {
 		}
 		doomed := c.restores.without(task.Policy, old)
 		p.judged, p.spared = old.Len(), old.Len()-doomed.Len()
-		p.marking, err = marking.Start(ctx, v, old, doomed, int(task.Policy.KeepCount))
+		p.marking, err = v.start(ctx, task.Policy.Retention, task.Cut, old, doomed)
 		return err
 	})
 	if err != nil {

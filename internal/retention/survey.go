@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention/marking"
 	"tallowreach.example/echomem/internal/store"
@@ -18,12 +19,37 @@ import (
 type survey struct {
 	*query.Survey
 	tally.Pinned
+	// swept, if set, is told what share of the claims EachBack has passed.
+	swept func(share float64)
 }
 
-func (c *Collector) surveyOf(p tally.Pinned) survey { return survey{c.queries.Survey(p), p} }
+func (c *Collector) surveyOf(p tally.Pinned) survey {
+	return survey{Survey: c.queries.Survey(p), Pinned: p}
+}
 
 func (c *Collector) survey(fn func(survey) error) error {
 	return c.store.Read(func(p tally.Pinned) error { return fn(c.surveyOf(p)) })
+}
+
+// reporting returns a survey whose sweeps tell progress of the work from one share of it up to another.
+func (v survey) reporting(progress func(float64), from, to float64) survey {
+	progress(from)
+	v.swept = func(share float64) { progress(from + (to-from)*share) }
+	return v
+}
+
+func (v survey) EachBack(reach uint64, fn func(*counting.Linked) bool) error {
+	if v.swept == nil {
+		return v.Survey.EachBack(reach, fn)
+	}
+	passed := 0
+	return v.Survey.EachBack(reach, func(c *counting.Linked) bool {
+		if passed%4096 == 0 {
+			v.swept(1 - float64(v.Ledger.HeldBefore(c.Seq))/float64(v.Ledger.Held()))
+		}
+		passed++
+		return fn(c)
+	})
 }
 
 // scan calls fn for the claims whose clocks are in [from, to).
@@ -53,6 +79,23 @@ func (v survey) within(ctx context.Context, spans Awaited, fn func(seq uint64)) 
 func (v survey) before(ctx context.Context, clock uint64) (*seqset.Set, error) {
 	set := new(seqset.Set)
 	return set, v.scan(ctx, 0, clock, func(_ []byte, seq uint64) { set.Add(seq) })
+}
+
+// start begins the marking for a cut.
+func (v survey) start(ctx context.Context, policy identity.Retention, cut Cut, old, doomed *seqset.Set) (*marking.Marking, error) {
+	oldest, err := v.before(ctx, cut.Far)
+	if err != nil {
+		return nil, err
+	}
+	far := marking.Far{Claims: *oldest, Before: cut.Far, Horizon: cut.Horizon, Witnesses: int(policy.KeptWitnesses())}
+	return marking.Start(ctx, v, old, doomed, int(policy.KeepCount), far)
+}
+
+func (v survey) MayBeNamed(r *tally.Row) bool { return r.HasRun() || r.MayHaveKey() }
+
+func (v survey) Clock(seq uint64) (uint64, error) {
+	brief, err := v.Ledger.Reader().Brief(seq)
+	return brief.ID.Clock(), err
 }
 
 func (v survey) Steps(finding uint64, among *seqset.Set) (steps []marking.Step, err error) {

@@ -24,8 +24,8 @@ import (
 
 // Sweep says what Collect is to do.
 type Sweep struct {
-	Policy            identity.Retention
-	Horizon, Loosened uint64
+	Policy                 identity.Retention
+	Horizon, Far, Loosened uint64
 	// Lone and Awaited are those of retention.Needed.
 	Lone, Awaited []Prefix
 	// Meanwhile runs between the marking and the drop.

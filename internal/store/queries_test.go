@@ -98,7 +98,7 @@ func (s *Store) HasHash(id claim.FindingID, hash [sha256.Size]byte) (bool, error
 }
 
 func (s *Store) Preview(ctx context.Context, records tally.Records, limit int) (query.Preview, error) {
-	return s.reads().Preview(ctx, records, limit)
+	return s.reads().Preview(ctx, records, limit, func(float64) {})
 }
 
 func (s *Store) AcceptedTimes(side pool.Side) (times []uint64, err error) {

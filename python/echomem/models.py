@@ -313,6 +313,9 @@ class Policy:
     step: str
     grace: str
     signed_at: datetime
+    total: int = 0
+    witnesses: int = 0
+    reach: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -340,6 +343,8 @@ class NodeStatus(View):
     zone: str | None = None
     zones_required: bool = False
     """In this lab a 201 means flushed in two zones."""
+    far_horizon: datetime | None = None
+    """Under a policy with a total, no finding is kept for its count from before it."""
 
 
 @dataclass(frozen=True, slots=True)

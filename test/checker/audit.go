@@ -20,6 +20,8 @@ func (k *checker) judgeAudit() {
 		switch {
 		case c.held():
 			k.judgeHeld(c)
+		case k.final().spendsForGood(c):
+			k.fail(Keeps, nil, "%s has expired, though it is retracted and keeps out a repeat", c.id)
 		case c.clock < horizon && !c.waiting && !c.unfounded && (len(c.acks) == 0 || c.request.Kind != httpapi.Retract && !c.finding.pinned):
 			if len(c.acks) > 0 {
 				k.report.Expired++

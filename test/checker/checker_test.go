@@ -136,6 +136,11 @@ func (h events) fallUnder(keepCount int) {
 	h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
 }
 
+func (h events) total(witnesses int) {
+	policy := h["policy"].Policy
+	policy.Total, policy.Witnesses = 2*policy.Claims, witnesses
+}
+
 func (h events) putBack(at history.Time) {
 	h.wipe("n1", at)
 	h["put back"] = &history.Event{Op: history.PutBack, Node: "n1", Start: at, End: at}
@@ -301,6 +306,9 @@ func TestDoctoredHistories(t *testing.T) {
 		"a claim lost after the horizon":              {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
 		"a horizon that keeps too few":                {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
 		"a 410 for an expired claim":                  {kept, func(h events) { h.readGone(3) }},
+		"a 410 for a claim that only a total lets go": {kept, func(h events) { h.readGone(2); h.total(8) }},
+		"a count that a total lowers":                 {kept, func(h events) { h.secondOpinion(2); h.total(1) }},
+		"a count that falls below the witnesses":      {checker.Covers, func(h events) { h.secondOpinion(2); h.total(2) }},
 		"a 410 for a pinned claim":                    {checker.Keeps, func(h events) { h.readGone(2) }},
 		"a parent that comes again with no new child": {checker.Keeps, func(h events) { h.announceAgain(3) }},
 		"a parent that comes again for a late child":  {kept, func(h events) { h.announceAgain(3); h["feed"].Feed.Items[3].Seen = 2 * late }},

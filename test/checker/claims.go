@@ -21,7 +21,7 @@ func (k *checker) judgePublish(v view) {
 	case v.Code == http.StatusUnprocessableEntity && c.misplaced():
 	case v.Code == http.StatusGone:
 		citesOld := slices.ContainsFunc(v.Request.Parents, func(id string) bool { return v.mayBeBeforeHorizon(clockOf(id)) })
-		if !citesOld && !v.mayBeBeforeHorizon(c.at) {
+		if !citesOld && !v.mayBeBeforeHorizon(c.at) && !v.mayBeOutOfReach(c) {
 			k.fail(Keeps, v.Event, "410 for %s, though no horizon can have passed its time or its parents", asJSON(v.Request))
 		}
 	case v.Code == http.StatusConflict:

@@ -41,7 +41,7 @@ func (v view) epochOf(f *finding) (e epoch, settled bool) {
 	}
 	for _, c := range f.claims {
 		note(c)
-		young = young || c.sent <= v.End && !v.mayHaveExpired(c) && v.mustHold(c)
+		young = young || c.sent <= v.End && !v.mayHaveExpired(c) && v.mustHold(c) && (!v.totalled || c.expires > v.End)
 		for _, root := range c.roots {
 			for _, bearing := range append(root.withdrawers(), root) {
 				note(bearing)
@@ -65,7 +65,7 @@ func (k *checker) judgeEqual(v view, f *finding, shown httpapi.Finding) {
 	if !settled {
 		return
 	}
-	numbers := string(asJSON([]any{shown.Count, shown.OpenCount, shown.ResolvedAt}))
+	numbers := string(asJSON([]any{k.kept(&shown.Count), k.kept(shown.OpenCount), shown.ResolvedAt}))
 	stored, met := k.answers.LoadOrStore(e, answer{numbers, v.Node, v.Start})
 	if first := stored.(answer); met && first.numbers != numbers {
 		k.fail(Covers, v.Event, "finding %v has the count, open count and resolve %s, and had %s on %s at %v, with nothing sent between", f.statement, numbers, first.numbers, first.node, first.at)

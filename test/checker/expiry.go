@@ -94,9 +94,10 @@ func (v view) mayBeBeforeHorizon(clock history.Time) bool { return v.passed(cloc
 // learnWholes marks the claims that every node held before anything of their finding could go. A node
 // then keeps what they add to its count, or drops the whole finding. It may not if that count is high enough.
 func (m *model) learnWholes() {
+	m.learnTotals()
 	for _, e := range m.policies {
 		m.keepCount = max(m.keepCount, e.Policy.KeepCount)
-		if e.Policy.KeepCount == 0 {
+		if e.Policy.KeepCount == 0 || e.Policy.Total != 0 {
 			m.keepCount = len(m.claims) + 1
 		}
 	}
@@ -115,7 +116,7 @@ func (m *model) learnWholes() {
 		f.pinned = len(m.policies) > 0 && len(distinct(origins)) >= m.keepCount
 	}
 	for _, c := range slices.Backward(m.claims) {
-		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract) {
+		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract || ever.spendsForGood(c)) {
 			c.lasts = min(c.lasts, c.everywhere)
 		}
 		for _, parent := range c.parents {
@@ -143,6 +144,10 @@ func (v view) mustReflect(c *claim) bool {
 
 // judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
 func (k *checker) judgeKept(f *finding) {
+	if k.totalled {
+		k.judgeNotRaised(f)
+		return
+	}
 	final := k.final()
 	count, open := final.countOf(f).most, final.openCountOf(f).most
 	_, resolved := final.latestResolves(f)

@@ -123,6 +123,8 @@ type model struct {
 	left        map[string]bool             // by node
 	policies    []*history.Event
 	keepCount   int                                                          // from which every policy pins a finding
+	totalled    bool                                                         // some policy has a total
+	witnesses   int                                                          // that every policy leaves to a finding with a young claim
 	passedUnder func(policy *history.Event, clock history.Time) history.Time // passed, were that the only policy
 	faults      []*history.Event
 	putBack     []*history.Event

@@ -123,6 +123,9 @@ type Policy struct {
 	Step      time.Duration `json:"step"`
 	Grace     time.Duration `json:"grace"`
 	KeepCount int           `json:"keep_count"`
+	Total     int           `json:"total,omitempty"`
+	Witnesses int           `json:"witnesses,omitempty"`
+	Reach     bool          `json:"reach,omitempty"`
 }
 
 // Block stands for an exported block.

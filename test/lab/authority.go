@@ -57,8 +57,15 @@ func (l *Lab) Retain(policy history.Policy, through int) {
 }
 
 func retainArguments(policy history.Policy) []string {
-	return []string{"retain", "--claims", fmt.Sprint(policy.Claims), "--at-least", policy.AtLeast.String(),
+	arguments := []string{"retain", "--claims", fmt.Sprint(policy.Claims), "--at-least", policy.AtLeast.String(),
 		"--step", policy.Step.String(), "--keep-count", fmt.Sprint(policy.KeepCount), "--grace", policy.Grace.String(), "--yes"}
+	if policy.Total != 0 {
+		arguments = append(arguments, "--total", fmt.Sprint(policy.Total), "--witnesses", fmt.Sprint(policy.Witnesses))
+	}
+	if policy.Reach {
+		arguments = append(arguments, "--reach")
+	}
+	return arguments
 }
 
 // renewPolicy signs the policy again through the first node from the given one that will take it. It allows nothing new, so it is not recorded.

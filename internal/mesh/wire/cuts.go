@@ -44,6 +44,7 @@ func (c *codec) cut(t tag, cut *retention.Cut) {
 		number(c, 1, &cut.Policy)
 		number(c, 2, &cut.Horizon)
 		number(c, 3, &cut.Round)
+		number(c, 4, &cut.Far)
 		c.skipRest()
 	})
 }

@@ -14,6 +14,9 @@ import (
 
 const second = 1_000_000
 
+// The model's runs have numbers below mostRuns.
+const mostRuns = 6
+
 // block is a claim of the model. Its number stands for its hash.
 type block struct {
 	number, finding, clock, at uint64
@@ -86,7 +89,7 @@ func (d *disk) Claims() uint64 { return uint64(len(d.log)) }
 
 func (d *disk) Row(seq uint64) (tally.Row, error) {
 	b := d.log[seq]
-	return tally.Row{Seq: seq, Finding: d.numbers[b.finding], Kind: b.kind, At: b.at, Signer: b.agent}, nil
+	return tally.Row{Seq: seq, Finding: d.numbers[b.finding], Kind: b.kind, At: b.at, Signer: b.agent, Role: d.stepOf(b).Role}, nil
 }
 
 func (d *disk) list(blocks []*block, fn func(*tally.Row) bool) error {
@@ -165,6 +168,26 @@ func (d *disk) Steps(number uint64, among *seqset.Set) (steps []Step, err error)
 	return steps, nil
 }
 
+func (d *disk) Reckon(number uint64, fn func(*counting.Reckoning, counting.Facts)) error {
+	var steps []counting.Claim
+	for _, b := range d.numbered(number) {
+		step := d.stepOf(b)
+		if b.keyed {
+			step.Key = uint32(mostRuns + len(steps))
+		}
+		if b.kind != claim.Relay {
+			steps = append(steps, step)
+		}
+	}
+	facts := counting.Facts{Census: d.Census(), Order: d.Order(nil)}
+	fn(counting.Reckon(steps, d.Claims(), facts), facts)
+	return nil
+}
+
+func (d *disk) MayBeNamed(r *tally.Row) bool { return d.log[r.Seq].run != 0 || d.log[r.Seq].keyed }
+
+func (d *disk) Clock(seq uint64) (uint64, error) { return d.log[seq].clock, nil }
+
 func (d *disk) Census() *counting.Census {
 	e := counting.NewEnroller(d.records.withdrawals)
 	for _, s := range d.records.signers {
@@ -180,6 +203,7 @@ func (d *disk) Order(*error) counting.Order {
 // numbers is how a finding stands.
 type numbers struct {
 	agents      []uint32
+	standing    []*block
 	first, last uint64
 }
 
@@ -187,22 +211,27 @@ func (n numbers) equal(o numbers) bool {
 	return slices.Equal(n.agents, o.agents) && n.first == o.first && n.last == o.last
 }
 
-func retracted(b *block, finding []*block) bool {
-	return slices.ContainsFunc(finding, func(r *block) bool {
-		return r.kind == claim.Retract && r.agent == b.agent && compareIDs(b, r) < 0
+// honours reports whether a claim is neither revoked nor voided.
+func (r records) honours(b *block) bool {
+	s := r.signers[b.agent]
+	return s.RevokedAt == 0 && !slices.ContainsFunc(s.Voids, func(v identity.Void) bool { return v.Covers(b.at) })
+}
+
+func (r records) retracted(b *block, finding []*block) bool {
+	return slices.ContainsFunc(finding, func(o *block) bool {
+		return o.kind == claim.Retract && o.agent == b.agent && compareIDs(b, o) < 0 && r.honours(o)
 	})
 }
 
 // stand applies the rules of the count to a finding's claims, without package standing.
 func (r records) stand(finding []*block) (n numbers) {
 	live := slices.DeleteFunc(slices.Clone(finding), func(b *block) bool {
-		s := r.signers[b.agent]
-		voided := slices.ContainsFunc(s.Voids, func(v identity.Void) bool { return v.Covers(b.at) })
-		return !b.states() || !b.own || s.RevokedAt != 0 || voided || retracted(b, finding)
+		return !b.states() || !b.own || !r.honours(b) || r.retracted(b, finding)
 	})
 	slices.SortFunc(live, compareIDs)
 	for _, b := range live {
 		if b.run == 0 || live[slices.IndexFunc(live, func(o *block) bool { return o.run == b.run })].agent == b.agent {
+			n.standing = append(n.standing, b)
 			n.agents, n.first, n.last = append(n.agents, b.agent), min(cmp.Or(n.first, b.at), b.at), max(n.last, b.at)
 		}
 	}

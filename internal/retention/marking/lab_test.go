@@ -28,9 +28,19 @@ type lab struct {
 	rng          *rand.Rand
 	now, horizon uint64
 	keepCount    int
+	// reach refuses what rests on an old claim, and calm lets only one retraction in 25 through.
+	reach, calm bool
 	// ended is the findings that have been dropped whole.
 	ended map[uint64]bool
 	drops int
+}
+
+func newLab(t *testing.T, seed uint64) *lab {
+	l := &lab{T: t, disk: newDisk(), whole: newDisk(), rng: rand.New(rand.NewPCG(seed, 13)), now: 10_000 * second, keepCount: int(seed % 5), ended: map[uint64]bool{}}
+	for a := range agents {
+		l.records.signers = append(l.records.signers, identity.Signer{Origin: fmt.Sprint(a), Node: fmt.Sprint(a / 2)})
+	}
+	return l
 }
 
 func pick[T any](l *lab, list []T) T { return list[l.rng.IntN(len(list))] }
@@ -47,7 +57,7 @@ func (l *lab) publish() {
 	}
 	switch roll := l.rng.IntN(20); {
 	case roll < 10 || len(citable) == 0:
-		b.kind, b.run = claim.Observe, uint32(max(0, l.rng.IntN(16)-10))
+		b.kind, b.run = claim.Observe, uint32(max(0, l.rng.IntN(mostRuns+10)-10))
 	case roll < 15:
 		b.kind, b.parents = claim.Relay, []*block{pick(l, citable)}
 	case roll < 19:
@@ -55,12 +65,12 @@ func (l *lab) publish() {
 	default:
 		b.kind, b.parents = claim.Retract, []*block{pick(l, citable)}
 		b.agent = b.parents[0].agent
-		if !b.parents[0].states() {
+		if !b.parents[0].states() || l.calm && l.rng.IntN(25) > 0 {
 			return
 		}
 	}
 	b.clock = b.at
-	if b.at < l.horizon {
+	if b.at < l.horizon || l.reach && b.kind != claim.Retract && b.restsBefore(l.horizon) {
 		return
 	}
 	for _, p := range b.parents {
@@ -101,7 +111,7 @@ func (l *lab) collect() {
 	}
 	doomed := old.Clone()
 	doomed.Subtract(spared)
-	m, err := Start(l.Context(), l.disk, old, doomed, l.keepCount)
+	m, err := Start(l.Context(), l.disk, old, doomed, l.keepCount, Far{})
 	if err != nil || !slices.Equal(slices.Collect(m.Doomed.From(0)), slices.Collect(l.plainlyDoomed(old, spared, l.keepCount).From(0))) {
 		l.Fatalf("the marking differs from a plain one (error: %v)", err)
 	}
@@ -122,9 +132,9 @@ func (l *lab) collect() {
 	l.drop(m.Doomed)
 }
 
-// drop takes some claims away, and judges that by the policy's own words.
-func (l *lab) drop(doomed *seqset.Set) {
-	was, touched := maps.Clone(l.findings), map[uint64]bool{}
+// remove takes some claims away. It returns all findings as they were, and those that have changed.
+func (l *lab) remove(doomed *seqset.Set) (was map[uint64][]*block, touched map[uint64]bool) {
+	was, touched = maps.Clone(l.findings), map[uint64]bool{}
 	for seq := range doomed.From(0) {
 		b := l.log[seq]
 		l.log[seq], touched[b.finding] = nil, true
@@ -140,6 +150,12 @@ func (l *lab) drop(doomed *seqset.Set) {
 			l.Fatal("a claim is held without its parent")
 		}
 	}
+	return was, touched
+}
+
+// drop removes some claims, and judges that by the policy's own words.
+func (l *lab) drop(doomed *seqset.Set) {
+	was, touched := l.remove(doomed)
 	for finding := range touched {
 		before, left := l.records.stand(was[finding]), l.inFinding(finding)
 		l.ended[finding] = l.ended[finding] || len(left) == 0
@@ -157,10 +173,7 @@ func TestWhatIsKeptGivesTheSameCountsAndNeverHigherOnes(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l := &lab{T: t, disk: newDisk(), whole: newDisk(), rng: rand.New(rand.NewPCG(seed, 13)), now: 10_000 * second, keepCount: int(seed % 5), ended: map[uint64]bool{}}
-			for a := range agents {
-				l.records.signers = append(l.records.signers, identity.Signer{Origin: fmt.Sprint(a), Node: fmt.Sprint(a / 2)})
-			}
+			l := newLab(t, seed)
 			for range 1000 {
 				switch l.now += second / 6; l.rng.IntN(100) {
 				case 0:

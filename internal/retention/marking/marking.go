@@ -1,4 +1,4 @@
-// Package marking says which of a node's old claims stay. It does no I/O, and knows no horizon: it is given the old ones.
+// Package marking says which of a node's old claims stay. It does no I/O, and picks no horizon: it is given the old ones.
 package marking
 
 import (
@@ -33,6 +33,12 @@ type Claims interface {
 	EachInFinding(finding, from uint64, fn func(*tally.Row) bool) error
 	// Steps returns those of a finding's steps that are in a set.
 	Steps(finding uint64, among *seqset.Set) ([]Step, error)
+	// Reckon calls fn with the fates of a finding's claims, and what they were worked out from.
+	Reckon(finding uint64, fn func(*counting.Reckoning, counting.Facts)) error
+	// MayBeNamed is true of every statement that has a key, or a run at or beneath it.
+	MayBeNamed(*tally.Row) bool
+	// Clock returns that of a claim's id.
+	Clock(seq uint64) (uint64, error)
 	Census() *counting.Census
 	// Order leaves any error in *err.
 	Order(err *error) counting.Order
@@ -47,7 +53,7 @@ type Claims interface {
 //   - the parents of a claim that stays;
 //   - the deciders of a finding of which any claim stays.
 //
-// Call Start, and then Follow with each later moment. What is Doomed only shrinks.
+// Far says what differs for the oldest. Call Start, and then Follow with each later moment. What is Doomed only shrinks.
 type Marking struct {
 	keepCount int
 	old       *seqset.Set
@@ -68,6 +74,8 @@ type Marking struct {
 	keyed       seqset.Set
 	withdrawals uint64
 
+	far far
+
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
 	// unchecked is the findings that are to be judged again, under new records.
@@ -78,23 +86,43 @@ type Marking struct {
 
 // Start marks the claims of one moment. The old must include their own ancestors. It takes over doomed, which is those
 // of them that may go if the policy says so.
-func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCount int) (*Marking, error) {
-	m := &Marking{keepCount: keepCount, old: old, lastOld: old.Max(), Doomed: doomed, end: claims.Claims()}
+func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCount int, oldest Far) (*Marking, error) {
+	m := &Marking{keepCount: keepCount, old: old, lastOld: old.Max(), Doomed: doomed, end: claims.Claims(), far: far{Far: oldest}}
 	if old.Len() == 0 {
 		return m, nil
 	}
 	s := sweep{Marking: m, claims: claims, voided: newVoided(claims.Census())}
 	m.withdrawals = claims.Census().Heeded()
-	if err := s.run(ctx); err != nil || m.pinned.Len() == 0 {
+	if err := s.run(ctx); err != nil {
 		return m, err
 	}
-	// The relays of a finding are passed before it proves to be pinned.
-	return m, each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(m.Doomed.Clone(), fn) }, func(c *tally.Row) error {
-		if !c.Kind.States() && m.pinned.Contains(c.Finding) {
-			m.Doomed.Remove(c.Seq)
-		}
+	if err := m.keepPinnedRelays(ctx, claims); err != nil {
+		return m, err
+	}
+	return m, m.startFar(ctx, claims)
+}
+
+// keepPinnedRelays is needed since the sweep passes the relays of a finding before it proves to be pinned.
+func (m *Marking) keepPinnedRelays(ctx context.Context, claims Claims) error {
+	if m.pinned.Len() == 0 {
 		return nil
+	}
+	return each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(m.Doomed.Clone(), fn) }, func(c *tally.Row) error {
+		if c.Kind.States() || !m.pinned.Contains(c.Finding) {
+			return nil
+		}
+		m.keepPinned(c)
+		return m.finishWork(ctx, claims)
 	})
+}
+
+// reprieve takes a claim out of Doomed, and reports whether it was there.
+func (m *Marking) reprieve(seq uint64) bool {
+	doomed := m.Doomed.Remove(seq)
+	if doomed && m.far.losing.Len() > 0 {
+		m.far.kept = append(m.far.kept, seq)
+	}
+	return doomed
 }
 
 // each calls fn for all that a list gives, until an error or the context's end.
@@ -112,7 +140,7 @@ func each[T any](ctx context.Context, list func(func(T) bool) error, fn func(T) 
 
 // Keep makes a claim stay, and all that it needs by the end of the next Follow.
 func (m *Marking) Keep(claims Claims, seq uint64) error {
-	if !m.Doomed.Remove(seq) || seq < m.swept {
+	if !m.reprieve(seq) || seq < m.swept {
 		return nil
 	}
 	c, err := claims.Row(seq)
@@ -141,7 +169,7 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
 		m.end = c.Seq + 1
-		return cmp.Or(m.greet(claims, c), m.pinShaken(claims, c))
+		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.pinShaken(claims, c))
 	})
 	for err == nil && m.unchecked.Len() > 0 {
 		finding := m.unchecked.Max()
@@ -165,14 +193,17 @@ func (m *Marking) KeepsTooMuch() bool { return m.fallen }
 
 // Reconsider has the next Follow allow for new voids and revocations. They can raise a finding's count or change
 // its deciders only if it has several steps, so that is far less work than another Start.
-func (m *Marking) Reconsider() { m.unchecked = *m.several.Clone() }
+func (m *Marking) Reconsider() { m.unchecked, m.far.due = *m.several.Clone(), *m.far.staying.Clone() }
 
+// finishWork applies every rule by which one claim keeps another, until they keep no more.
 func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {
-	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0) {
+	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0 || m.far.hasWork()) {
 		if last := len(m.children) - 1; last >= 0 {
 			seq := m.children[last]
 			m.children = m.children[:last]
 			err = m.keepParents(claims, seq)
+		} else if len(m.undecided) == 0 {
+			err = m.workFar(claims)
 		} else {
 			finding := m.undecided[len(m.undecided)-1]
 			m.undecided = m.undecided[:len(m.undecided)-1]
@@ -208,12 +239,13 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 
 // pinShaken judges the findings in which a retraction makes a conclusion fall, since the copies of its runs then stand.
 func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
-	if c.Kind != claim.Retract && !c.Shakes() || m.keepCount == 0 {
+	if c.Kind != claim.Retract && !c.Shakes() || m.keepCount == 0 && m.far.staying.Len() == 0 {
 		return nil
 	}
 	shaken, err := claims.ShakenBy(c)
 	slices.Sort(shaken)
 	for _, finding := range slices.Compact(shaken) {
+		m.far.shake(finding)
 		if err == nil && finding <= m.lastOld {
 			err = m.pinIfCounted(claims, finding)
 		}
@@ -239,23 +271,29 @@ func (m *Marking) pin(claims Claims, finding uint64) error {
 		return nil
 	}
 	return claims.EachInFinding(finding, 0, func(c *tally.Row) bool {
-		// Only a derivation has parents outside its finding.
-		if m.Doomed.Remove(c.Seq) && c.Kind == claim.Derive {
-			m.children = append(m.children, c.Seq)
-		}
+		m.keepPinned(c)
 		return true
 	})
 }
 
+// keepPinned keeps a claim of a pinned finding. Its parents are pinned too, unless they are far or it is a derivation.
+func (m *Marking) keepPinned(c *tally.Row) {
+	far := &m.far.Claims
+	if !far.Contains(c.Seq) && m.reprieve(c.Seq) && (c.Kind == claim.Derive || c.Kind != claim.Observe && far.Len() > 0) {
+		m.children = append(m.children, c.Seq)
+	}
+}
+
 // keepStep keeps one of the steps of a finding that is being decided.
 func (m *Marking) keepStep(s *Step) {
-	if m.Doomed.Remove(s.Seq) && !s.Root {
+	if !m.far.Claims.Contains(s.Seq) && m.reprieve(s.Seq) && !s.Root {
 		m.children = append(m.children, s.Seq)
 	}
 }
 
 // decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
 func (m *Marking) decide(claims Claims, steps []Step) (err error) {
+	steps = slices.DeleteFunc(steps, func(s Step) bool { return m.far.Claims.Contains(s.Seq) })
 	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != counting.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
 		Deciders(steps, claims.Census(), claims.Order(&err), m.keepStep)
 	}

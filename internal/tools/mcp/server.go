@@ -95,6 +95,8 @@ func advise(err error) error {
 		return fmt.Errorf(`%w. In what search and explain return, a claim's id is under "id" and a finding's under "finding"`, err)
 	case ok && (problem.Status == http.StatusUnauthorized || problem.Status == http.StatusForbidden):
 		return fmt.Errorf("this call will not work until whoever runs you sets another ECHOMEM_TOKEN, so tell them: %w", err)
+	case ok && problem.Type == client.ProblemOutOfReach:
+		return fmt.Errorf("nothing was published: a parent can still be read, but is too old to build on. Cite newer claims, or observe it yourself, and name that one in about: %w", err)
 	case ok && problem.Status == http.StatusGone:
 		return fmt.Errorf("that is older than what the lab keeps, so it cannot be read or cited; search for a newer claim: %w", err)
 	case ok && problem.Status == http.StatusNotFound && problem.View != nil && problem.View.Partial():

@@ -1,0 +1,203 @@
+package counting
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Reasons says which of a finding's claims must stay, so that those which do stay keep their fates when the rest go.
+// Its answers do not depend on the order of acceptance. It takes for granted that all retractions and all ancestors stay.
+type Reasons struct {
+	r *Reckoning
+	// No claim is expected whose clock is below horizon, so only a retraction or a record can change the fate of one that is.
+	horizon uint64
+	stays   func(seq uint64)
+	// reported is the runs whose first report has been named.
+	reported map[uint32]bool
+}
+
+// WithReasons calls fn with Reasons that call stays for each claim that they name, perhaps several times.
+func (r *Reckoning) WithReasons(facts Facts, horizon uint64, stays func(seq uint64), fn func(*Reasons)) {
+	defer r.borrow(facts)()
+	fn(&Reasons{r, horizon, stays, map[uint32]bool{}})
+}
+
+func (s *Reasons) name(i int32) {
+	if i != None {
+		s.stays(s.r.claims[i].Seq)
+	}
+}
+
+func (s *Reasons) isOld(i int32) bool { return s.r.claims[i].Clock < s.horizon }
+
+// OfAll names the reasons of each statement that is kept. Those have reasons too, which it leaves to another call.
+func (s *Reasons) OfAll(kept func(seq uint64) bool) {
+	for i := range int32(len(s.r.states)) {
+		if c := &s.r.claims[i]; c.States() && kept(c.Seq) {
+			s.of(i)
+		}
+	}
+}
+
+// Of is OfAll for one statement. It reports whether that may have changed how late an old claim is, and so the Witnesses.
+func (s *Reasons) Of(seq uint64) (redates bool) {
+	r := s.r
+	found, _ := slices.BinarySearchFunc(r.claims, seq, func(c Claim, seq uint64) int { return cmp.Compare(c.Seq, seq) })
+	i := int32(found)
+	s.of(i)
+	if r.states[i].fate.Live() && !s.isOld(i) {
+		for number, at := range r.used(i) {
+			redates = redates || at < s.horizon && at == r.byNumber[number].reported && r.byNumber[number].sightedBy != i
+		}
+	}
+	return redates
+}
+
+func (s *Reasons) of(i int32) {
+	r := s.r
+	c, state := &r.claims[i], &r.states[i]
+	if k := r.byKey[ownKey{r.census.Origin(c.Enrolment), c.Key}]; k != nil {
+		s.name(k.spentBy)
+	}
+	if !r.isOwn(i) || state.fate == Revoked || state.withdrawn == Voided {
+		return
+	}
+	b := r.basisOf(i)
+	ties, uses := slices.Clone(b.ties), slices.Clone(b.uses) // the next basisOf may overwrite them
+	for _, label := range ties {
+		lead, tied := label.names()
+		s.sighting(lead, 0)
+		s.sighting(tied, lead)
+		if !s.isOld(i) {
+			s.allOf(label)
+		}
+	}
+	if !s.isOld(i) || !state.fate.Live() {
+		return
+	}
+	// An old claim gets only what it needs as things are. Or conclusions that each share a run with the last would all stay.
+	for _, u := range uses {
+		if state.fate == Copied {
+			s.name(r.user(u.Label, i))
+		}
+		for _, number := range r.dating(u.Label) {
+			if r.byNumber[number].reported != u.at {
+				s.firstReport(number)
+			}
+		}
+	}
+}
+
+// sighting names the claim that put a name in its act, unless one that ties it like this would do the same.
+func (s *Reasons) sighting(number, tiedTo uint32) {
+	if b := &s.r.byNumber[number]; number != 0 && b.tiedTo != tiedTo {
+		s.name(b.sightedBy)
+	}
+}
+
+// allOf names all that could bear on a young claim with a label, whatever young claims come before it later.
+func (s *Reasons) allOf(label Label) {
+	for name := range label.runs {
+		for _, number := range [...]uint32{name, s.r.byNumber[name].act} {
+			s.name(s.r.byNumber[number].first)
+			s.name(s.r.byNumber[number].rival)
+		}
+	}
+	for _, number := range s.r.dating(label) {
+		s.firstReport(number)
+	}
+}
+
+// firstReport names the first of the live claims that date a run, a report or an act.
+func (s *Reasons) firstReport(number uint32) {
+	if !s.reported[number] {
+		s.reported[number] = true
+		s.name(s.r.firstToDate(number, number))
+	}
+}
+
+// firstToDate looks among the members of a name, and of those that are tied to it, which may have come to its act since they joined.
+func (r *Reckoning) firstToDate(number, among uint32) int32 {
+	first := int32(None)
+	for tied := range r.tiedTo(among) {
+		first = r.earlier(first, r.firstToDate(number, tied))
+	}
+	for link := r.byNumber[among].members; link != None; link = r.members[link].next {
+		i := r.members[link].member
+		if !r.states[i].fate.Live() {
+			continue
+		}
+		for used, at := range r.used(i) {
+			if used == number && at == r.byNumber[number].reported {
+				first = r.earlier(first, i)
+			}
+		}
+	}
+	return first
+}
+
+// Resolve names the latest of the old resolves. A young one does not take its place, since nodes may differ on those.
+func (s *Reasons) Resolve() {
+	if old := slices.DeleteFunc(slices.Clone(s.r.resolves), func(i int32) bool { return !s.isOld(i) }); len(old) > 0 {
+		s.name(slices.MaxFunc(old, s.r.byTime))
+	}
+}
+
+// Withdrawn names the statements that keep out a repeat, but for the voided if there are more than so many of those.
+// It adds all that a young retraction withdraws, any of which is still a witness on a node that lacks that retraction.
+func (s *Reasons) Withdrawn(mostVoided int) {
+	var voided []int32
+	for i := range int32(len(s.r.states)) {
+		switch fate := s.r.states[i].withdrawn; {
+		case fate == Voided && s.r.spendsFirst(i):
+			voided = append(voided, i)
+		case fate == Retracted && (s.r.spendsFirst(i) || !s.isOld(s.r.retractionOf(i))):
+			s.name(i)
+		}
+	}
+	if len(voided) <= mostVoided {
+		for _, i := range voided {
+			s.name(i)
+		}
+	}
+}
+
+// spendsFirst reports whether a withdrawn statement spends a name that no earlier one of its enrolment has spent in the same way.
+func (r *Reckoning) spendsFirst(i int32) bool {
+	for number := range r.claims[i].Names {
+		first := r.keyOf(i, number).spentBy
+		if first == i || r.claims[first].Enrolment != r.claims[i].Enrolment || r.states[first].withdrawn != r.states[i].withdrawn {
+			return true
+		}
+	}
+	return false
+}
+
+// Witnesses names the latest old standing claim of each of the so many latest origins, so the open ones come first.
+// Young claims take none of those places, since nodes may differ on them.
+func (s *Reasons) Witnesses(most int) {
+	type witness struct {
+		claim    int32
+		lateness uint64
+	}
+	r, latest := s.r, map[uint32]witness{}
+	latestFirst := func(a, b witness) int {
+		if a.lateness != b.lateness {
+			return cmp.Compare(b.lateness, a.lateness)
+		}
+		return r.facts.Order(&r.claims[b.claim], &r.claims[a.claim])
+	}
+	for i := range int32(len(r.states)) {
+		if r.states[i].fate != Stands || !s.isOld(i) {
+			continue
+		}
+		w, origin := witness{i, r.lateness(i)}, r.census.Origin(r.claims[i].Enrolment)
+		if last, known := latest[origin]; !known || latestFirst(w, last) < 0 {
+			latest[origin] = w
+		}
+	}
+	for _, w := range slices.SortedFunc(maps.Values(latest), latestFirst)[:min(most, len(latest))] {
+		s.name(w.claim)
+	}
+}

@@ -1,0 +1,144 @@
+package marking
+
+import (
+	"context"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Far is the oldest of the old claims, which neither a count nor being a decider keeps. The zero value has none.
+// Retractions, what voids keep, and parents still stay. So do, in a finding of which any claim stays:
+//
+//   - the reasons for the fate of each claim that stays, such as the original of a copy, so that no drop raises a count;
+//   - the withdrawn claims that keep out a repeat, and the latest old resolve;
+//   - its latest old Witnesses, if it is live: if a claim stays that is not far.
+type Far struct {
+	Claims seqset.Set
+	// The far claims are those with clocks below Before, and the old ones those below Horizon.
+	Before, Horizon uint64
+	Witnesses       int
+}
+
+// far applies the rules of Far. All its sets but Claims are of findings.
+type far struct {
+	Far
+	// The losing had a doomed far step when the other rules had done. No others are looked at.
+	losing, staying, live seqset.Set
+
+	// The work that is left: claims that have just been kept, findings to go over whole, and the statements of others whose reasons are due.
+	kept []uint64
+	due  seqset.Set
+	few  map[uint64][]uint64
+}
+
+// startFar is called once the other rules have kept all that they do.
+func (m *Marking) startFar(ctx context.Context, claims Claims) error {
+	f := &m.far
+	if f.Claims.Len() == 0 {
+		return nil
+	}
+	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(&f.Claims, fn) }, func(c *tally.Row) error {
+		if c.Role != counting.Bystander && m.Doomed.Contains(c.Seq) {
+			f.losing.Add(c.Finding)
+		}
+		return nil
+	})
+	if err != nil || f.losing.Len() == 0 {
+		return err
+	}
+	f.few = map[uint64][]uint64{}
+	err = each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(0, m.end, fn) }, func(c *tally.Row) error {
+		if !m.Doomed.Contains(c.Seq) {
+			f.heed(claims, c, f.Claims.Contains(c.Seq))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return m.finishWork(ctx, claims)
+}
+
+// heed takes a claim that stays.
+func (f *far) heed(claims Claims, c *tally.Row, isFar bool) {
+	if !f.losing.Contains(c.Finding) {
+		return
+	}
+	first, enlivens := f.staying.Add(c.Finding), !isFar && f.live.Add(c.Finding)
+	if first || enlivens {
+		f.due.Add(c.Finding)
+	} else if c.States() && !f.due.Contains(c.Finding) && claims.MayBeNamed(c) {
+		f.few[c.Finding] = append(f.few[c.Finding], c.Seq)
+	}
+}
+
+// greet takes a claim that came after Start.
+func (f *far) greet(claims Claims, c *tally.Row) (err error) {
+	clock := c.At // which is no later
+	if clock < f.Horizon && f.losing.Contains(c.Finding) {
+		clock, err = claims.Clock(c.Seq)
+	}
+	f.heed(claims, c, clock < f.Before)
+	if c.Role != counting.Bystander && (clock < f.Horizon || !c.States() || c.Shakes()) {
+		f.shake(c.Finding)
+	}
+	return err
+}
+
+// shake notes that the fates of a finding's old claims may have changed.
+func (f *far) shake(finding uint64) {
+	if f.staying.Contains(finding) {
+		f.due.Add(finding)
+	}
+}
+
+func (f *far) hasWork() bool { return len(f.kept) > 0 || f.due.Len() > 0 || len(f.few) > 0 }
+
+// workFar does one piece of the work that is left.
+func (m *Marking) workFar(claims Claims) error {
+	f := &m.far
+	if last := len(f.kept) - 1; last >= 0 {
+		c, err := claims.Row(f.kept[last])
+		f.kept = f.kept[:last]
+		f.heed(claims, &c, f.Claims.Contains(c.Seq))
+		return err
+	}
+	for finding, seqs := range f.few { // any one
+		delete(f.few, finding)
+		return m.keepReasons(claims, finding, func(reasons *counting.Reasons) {
+			for _, seq := range seqs {
+				if reasons.Of(seq) {
+					f.due.Add(finding)
+				}
+			}
+		})
+	}
+	finding := f.due.Max()
+	f.due.Remove(finding)
+	return m.keepReasons(claims, finding, func(reasons *counting.Reasons) {
+		reasons.OfAll(func(seq uint64) bool { return !m.Doomed.Contains(seq) })
+		reasons.Withdrawn(mostOfAVoid)
+		reasons.Resolve()
+		if f.live.Contains(finding) {
+			reasons.Witnesses(f.Witnesses)
+		}
+	})
+}
+
+// keepReasons keeps the claims of a finding that fn has named.
+func (m *Marking) keepReasons(claims Claims, finding uint64, fn func(*counting.Reasons)) error {
+	var named []uint64
+	err := claims.Reckon(finding, func(r *counting.Reckoning, facts counting.Facts) {
+		r.WithReasons(facts, m.far.Horizon, func(seq uint64) {
+			if m.Doomed.Contains(seq) {
+				named = append(named, seq)
+			}
+		}, fn)
+	})
+	for i := 0; i < len(named) && err == nil; i++ {
+		err = m.Keep(claims, named[i])
+	}
+	return err
+}
