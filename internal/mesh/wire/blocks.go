@@ -8,7 +8,8 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 )
 
-// Blocks is blocks end to end, each as its Pack gives it.
+// Blocks is blocks end to end, each as its Pack gives it. In a Stream, a Confirm or a Supply, some may instead be
+// packed: a zero byte, a length, and a frame of package pack.
 // It ends its frame. Once decoded it still lies in the frame's buffer, which no other field does but keys.
 type Blocks []byte
 
@@ -20,18 +21,30 @@ func Pack(buf []byte, blocks []claim.Block) []byte {
 	return buf
 }
 
-// Unpack appends the blocks to dst. Their payloads stay where they are.
+// Unpack appends the blocks, which must all be plain, to dst. Their payloads stay where they are.
 func (b Blocks) Unpack(dst []claim.Block) ([]claim.Block, error) {
-	const signature = len(sig.Signature{})
 	for len(b) > 0 {
-		size, width := binary.Uvarint(b)
-		if b = b[max(width, 0):]; width <= 0 || len(b) < signature || size > uint64(len(b)-signature) {
-			return dst, fmt.Errorf("%w: it ends inside a block", ErrMalformed)
+		block, rest, err := b.cutBlock()
+		if err != nil {
+			return dst, err
 		}
-		dst = append(dst, claim.Block{Payload: b[:size:size], Signature: sig.Signature(b[size:])})
-		b = b[int(size)+signature:]
+		dst, b = append(dst, block), rest
 	}
 	return dst, nil
+}
+
+const signatureBytes = len(sig.Signature{})
+
+var errInsideBlock = fmt.Errorf("%w: it ends inside a block", ErrMalformed)
+
+// cutBlock takes the plain block with which b begins.
+func (b Blocks) cutBlock() (_ claim.Block, rest Blocks, _ error) {
+	size, width := binary.Uvarint(b)
+	b = b[max(width, 0):]
+	if width <= 0 || len(b) < signatureBytes || size > uint64(len(b)-signatureBytes) {
+		return claim.Block{}, nil, errInsideBlock
+	}
+	return claim.Block{Payload: b[:size:size], Signature: sig.Signature(b[size:])}, b[int(size)+signatureBytes:], nil
 }
 
 // Prefix is an id's clock and the start of its hash.

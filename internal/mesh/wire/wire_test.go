@@ -49,6 +49,9 @@ func examples() []Message {
 		&Receiving{},
 		&Get{IDs: ids},
 		&Got{Cut: retention.Cut{Policy: 1, Horizon: 2}, Blocks: blocks},
+		&Offer{ID: [16]byte{1}, Lab: true},
+		&Offered{Number: 1, Holds: true, Declines: true, From: 2},
+		&Piece{Number: 1, Last: true, Bytes: []byte{2}},
 		&Reclaim{From: 7},
 		&Reclaimed{Next: 9, Blocks: blocks},
 	}
