@@ -597,7 +597,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [821. MCP took a pending claim for a failed publish](bugs/821-mcp-took-a-pending-claim-for-a-failed-publish.md)
 - [822. A blank search listed everything](bugs/822-a-blank-search-listed-everything.md)
 - [823. A line cannot name the finding of an earlier line](bugs/823-a-line-could-not-name-an-earlier-lines-finding.md)
-- [824. A second report of an old run reopens a finding (open)](bugs/824-second-report-of-an-old-run-reopens.md)
+- [824. A second report of an old run reopens a finding (a stated limit)](bugs/824-second-report-of-an-old-run-reopens.md)
 - [830. A node that missed its peers' rekeying came back as a lab of one](bugs/830-node-that-missed-a-rekey.md)
 - [831. A drain left behind the claims that a drop could still undo](bugs/831-a-drain-skipped-what-could-be-undone.md)
 - [835. After every disk was lost, `export` could still replace the backup](bugs/835-export-after-total-loss-replaces-the-backup.md)
@@ -668,13 +668,13 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1280. A copy counted again if the old program's import had not arrived](bugs/1280-copy-of-an-old-import-across-a-split.md)
 - [1300. `--moved` did nothing once the copy had been started without it](bugs/1300-moved-came-too-late.md)
 - [1301. A restart hid a full disk until the next publish](bugs/1301-a-restart-hides-a-full-disk.md)
-- [1302. A killed node of 1a5a7f9 that is upgraded at a new address is not covered (open)](bugs/1302-killed-release-at-a-new-address.md)
+- [1302. A killed node of 1a5a7f9 that is upgraded at a new address is not covered](bugs/1302-killed-release-at-a-new-address.md)
 - [1303. Disks that filled together could still stop reads](bugs/1303-disks-that-fill-together-stop-reads.md)
-- [1304. A lab that loses every disk in the middle of an upgrade begins again (open)](bugs/1304-total-loss-in-a-mixed-lab.md)
+- [1304. A lab that loses every disk in the middle of an upgrade begins again](bugs/1304-total-loss-in-a-mixed-lab.md)
 - [1320. A void took honest claims of the same date](bugs/1320-a-void-took-honest-claims-of-the-same-date.md)
 - [1321. Bearer tokens and cookies were published](bugs/1321-bearer-tokens-and-cookies.md)
 - [1340. The scrubber read past the head, and took a sound index for corrupt](bugs/1340-the-scrubber-read-past-the-head.md)
 - [1341. Damage leaves an expired claim pending for good](bugs/1341-damage-leaves-an-expired-claim-pending.md)
-- [1390. `--from now` beside a wiped node skips a backdated finding (open)](bugs/1390-from-now-beside-a-wiped-node.md)
-- [1400. The last release's import undoes a retraction (open)](bugs/1400-released-import-undoes-a-retraction.md)
+- [1390. `--from now` beside a wiped node skips a backdated finding](bugs/1390-from-now-beside-a-wiped-node.md)
+- [1400. The last release's import undoes a retraction](bugs/1400-released-import-undoes-a-retraction.md)
 - [1410. A node kept its first reason for not writing](bugs/1410-the-first-reason-hid-the-lasting-one.md)

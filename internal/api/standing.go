@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/query"
 )
@@ -33,6 +34,7 @@ func (s *server) listStanding(c *call, params *standingParams) (page client.Stan
 	if err := cmp.Or(refuseBlank("verdict", params.Verdict), refuseBlank("prefix", params.Prefix)); err != nil {
 		return page, err
 	}
+	q.AskPeer = func(ids []claim.ID) ([]bool, error) { return s.Mesh.AcceptedBy(c, q.At, ids) }
 	stood, next, err := s.Queries.Stood(c, q)
 	return client.StandingPage{Next: next, Findings: mapped(stood, func(f query.Stood) client.PastFinding {
 		return client.PastFinding{Finding: findingOf(f.Finding), Version: s.versionOf(f.Version)}

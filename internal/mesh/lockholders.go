@@ -1,9 +1,13 @@
 package mesh
 
 import (
+	"errors"
+	"net"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/internal/mesh/volume"
 )
 
 // mostHolders bounds the places that a folder remembers. One matters only until a later process has been level with the lab.
@@ -30,4 +34,18 @@ func (h lockHolders) succeed(dir string, sameMounting bool, place uint64) lockHo
 	}
 	places := append(slices.DeleteFunc(h.Places, func(p uint64) bool { return p == place }), place)
 	return lockHolders{folder.Ino, places[max(0, len(places)-mostHolders):]}
+}
+
+// ranHere stands in for lockHolders in a folder that has none, and is no fresh copy. It reports whether the process that
+// the folder remembers was its own last one, and no other that it suspected: that one had this machine and this path, and
+// the address that the folder had announced. Two containers may share a machine and a path, so the address must be free too.
+func ranHere(c Config, past volume.Past) bool {
+	if past.Address != c.FormerAddress || past.Place != placeAt(c, past.Address) || past.Place == place(c) {
+		return false
+	}
+	listener, err := net.Listen("tcp", past.Address)
+	if err == nil {
+		_ = listener.Close()
+	}
+	return !errors.Is(err, unix.EADDRINUSE)
 }

@@ -44,6 +44,7 @@ type Store interface {
 	Renumbered(position, stamp uint64) (now uint64, found bool)
 	Holds(position, stamp uint64) bool
 	Doubt() error
+	AcceptedBy(then time.Time, ids []claim.ID) []bool
 	DoubtRecorded()
 }
 
@@ -63,6 +64,8 @@ type Config struct {
 	// Moved is the operator's word that no earlier process with this node's key still runs and, if this folder
 	// is a copy of a stopped node's, that the node has not run since.
 	Moved bool
+	// FormerAddress is the one that the folder had last announced when this process started.
+	FormerAddress string
 	// Drained is set once a drain has succeeded. A process gives the same one to each Mesh, since its disk may take no DrainedFile.
 	Drained *atomic.Bool
 	// NoTree leaves all spreading to repair.
@@ -136,6 +139,7 @@ func Start(c Config) (*Mesh, error) {
 	m.machine = protocol.New(m.clock.advance(), protocol.Config{
 		Name: c.Self.Name(), Enrolment: c.Self.Enrolment(), Store: c.Store, Registry: c.Registry, Collector: c.Collector, Context: m.ctx, State: state, Save: files.save,
 		Join:        func() error { return c.Registry.Join(c.Self) },
+		Arrivals:    m.arrivals,
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
 		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Ended: files.holders.Places, Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})

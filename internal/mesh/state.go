@@ -139,6 +139,9 @@ func openState(c Config) (*stateFiles, protocol.State) {
 	inner, innerErr := f.read(c.FS, c.DataDir)
 	outer, outerErr := f.read(disk.OS, c.Dir)
 	f.holders = outer.Holders.succeed(c.Dir, outer.Mounting == f.mounting, place(c))
+	if len(outer.Holders.Places) == 0 && outer.Mounting == f.mounting && c.Store.Doubt() == nil && ranHere(c, outer.Past) {
+		f.holders.Places = slices.Insert(f.holders.Places, 0, outer.Past.Place)
+	}
 	if errors.Is(innerErr, errStateDamaged) {
 		inner, innerErr = outer, outerErr
 	}
@@ -204,12 +207,16 @@ func openState(c Config) (*stateFiles, protocol.State) {
 // place names the machine, the folder and the address. Two processes cannot run at once with all three the same.
 func place(c Config) uint64 {
 	self, _ := c.Registry.View().Node(c.Self.Name())
+	return placeAt(c, self.Address)
+}
+
+func placeAt(c Config, address string) uint64 {
 	// Whatever cannot be read is left out, and is so at the next start too.
 	host, _ := os.Hostname()
 	dir, _ := filepath.Abs(c.Dir)
 	cards, _ := net.Interfaces()
 	hash := fnv.New64a()
-	hash.Write([]byte(host + "\n" + dir + "\n" + self.Address))
+	hash.Write([]byte(host + "\n" + dir + "\n" + address))
 	if i := slices.IndexFunc(cards, func(c net.Interface) bool { return len(c.HardwareAddr) > 0 }); i >= 0 {
 		hash.Write(cards[i].HardwareAddr)
 	}

@@ -60,6 +60,7 @@ type node struct {
 	*folder
 	keyring       *identity.Keyring
 	operatorToken string
+	formerAddress string // as in mesh.Config
 	cores         *cores
 	gate          *gate
 	allowances    *limit.Allowances
@@ -98,6 +99,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if n.operatorToken, err = ReadOperatorToken(n.dir); err != nil {
 		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}
+	self, _ := n.registry.View().Node(n.key.Name())
+	n.formerAddress = self.Address
 	// Until this is done, a newcomer would not count itself in the roster. After an upgrade on a full disk, upkeep tries again.
 	if err := n.announce(); err != nil && !disk.IsFull(err) {
 		return fmt.Errorf("announcing this node's address: %w", err)
@@ -184,7 +187,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	m, err := mesh.Start(mesh.Config{
 		Store: s, Collector: collector, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
 		AssumeReady: n.AssumeReady && n.reopens == 0, Moved: n.Moved && n.reopens == 0, NoTree: n.NoTree, Certificate: n.tls.warning, Log: n.Log,
-		Dir: n.dir, DataDir: options.Dir, FS: n.FS, Compress: n.settings.Compress, Drained: &n.drained,
+		Dir: n.dir, DataDir: options.Dir, FS: n.FS, Compress: n.settings.Compress, Drained: &n.drained, FormerAddress: n.formerAddress,
 	})
 	if err != nil {
 		n.registry.OnChange(nil)

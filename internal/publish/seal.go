@@ -139,13 +139,18 @@ func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 	return s.order(p, r)
 }
 
-// answerWithWithdrawn makes p the withdrawn claim that a new request with a key would repeat, if there is one.
+// answerWithWithdrawn makes p the withdrawn claim that a new request would repeat, if there is one. A request is known
+// by its key. One with none repeats only a claim whose report it gives as its run, since that names the same file.
 func (s *sealer) answerWithWithdrawn(p *Outcome, r *Draft) (bool, error) {
-	if r.Key.IsZero() {
+	name := r.Key
+	if name.IsZero() && r.Run != "" && r.Report.IsZero() {
+		name = claim.DigestOf(r.Run)
+	}
+	if name.IsZero() {
 		return false, nil
 	}
-	held, found, err := s.Queries.Withdrawn(s.agent.Name(), p.finding, r.Key)
-	if !found || err != nil {
+	held, found, err := s.Queries.Withdrawn(s.agent.Name(), p.finding, name)
+	if !found || err != nil || name != r.Key && name != held.Report {
 		return false, err
 	}
 	if made, err := s.wasMade(p, r); made || err != nil {

@@ -3,8 +3,11 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/arrivals"
 )
@@ -16,13 +19,21 @@ type StoodQuery struct {
 	At              time.Time
 	Limit           int
 	After           string
+	// AskPeer reports which of some claims a peer had accepted by At. It is called only where this node has no record of that.
+	AskPeer func([]claim.ID) ([]bool, error)
 }
 
 // Stood is a finding as it was. Its Claims and Relays are the present ones, and its grounds are not checked.
 type Stood struct {
 	Finding
 	Version Version
+	// unsure has the claims on which it rests that may have come later. It stood without any spare of them.
+	unsure []claim.ID
+	spare  int
 }
+
+// mostUnsure bounds the claims of one finding that a peer is asked about.
+const mostUnsure = 10_000
 
 // earlier is the store at a past point, less what has expired since.
 type earlier struct {
@@ -31,7 +42,8 @@ type earlier struct {
 }
 
 // Stood returns a page of the findings that met a threshold among the claims and records that this node had
-// accepted by a time, and the cursor of the next page, or "". Where it is not known which those were, the claims' dates decide.
+// accepted by a time, and the cursor of the next page, or "". Where it is not known which those were, a claim
+// counts only if a peer had it then. No date decides, since a claim may be backdated.
 func (q *Queries) Stood(ctx context.Context, query StoodQuery) (found []Stood, next string, err error) {
 	words := NewWording("", query.Prefix, query.Verdict)
 	err = q.Read(ctx, func(v *View) error {
@@ -46,18 +58,47 @@ func (q *Queries) Stood(ctx context.Context, query StoodQuery) (found []Stood, n
 			return err
 		}
 		found, next, err = page(v, query.After, query.Limit, bySeq(candidates), func(finding uint64) (f Stood, ok bool, err error) {
-			f, ok, err = v.stoodAt(latest, finding, query.Threshold, &words)
-			if ok && from != to {
-				ok, err = v.datedBy(latest, finding, f.Finding, &query)
-			}
-			if ok || err != nil || from == to {
+			if f, ok, err = v.stoodAt(earliest, finding, query.Threshold, &words); ok || err != nil || from == to {
 				return f, ok, err
 			}
-			return v.stoodAt(earliest, finding, query.Threshold, &words)
+			if f, ok, err = v.stoodAt(latest, finding, query.Threshold, &words); ok {
+				ok, err = v.listUnsure(&f, latest, finding, query.Threshold)
+			}
+			return f, ok, err
 		})
 		return err
 	})
+	if err == nil {
+		found, err = confirmed(found, query.AskPeer)
+	}
 	return found, next, err
+}
+
+// confirmed returns the findings that stood without the claims for which no peer vouches.
+func confirmed(found []Stood, askPeer func([]claim.ID) ([]bool, error)) (stood []Stood, err error) {
+	var unsure []claim.ID
+	for i := range found {
+		unsure = append(unsure, found[i].unsure...)
+	}
+	if len(unsure) == 0 {
+		return found, nil
+	}
+	accepted, err := askPeer(unsure)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range found {
+		for _, early := range accepted[:len(f.unsure)] {
+			if !early {
+				f.spare, f.Count, f.OpenCount = f.spare-1, f.Count-1, max(f.OpenCount-1, 0)
+			}
+		}
+		accepted = accepted[len(f.unsure):]
+		if f.spare >= 0 {
+			stood = append(stood, f)
+		}
+	}
+	return stood, nil
 }
 
 func (v *View) earlierAt(p arrivals.Point) (earlier, error) {
@@ -84,25 +125,39 @@ func (v *View) stoodAt(then earlier, finding uint64, t Threshold, words *Wording
 	return f, err == nil, err
 }
 
-// datedBy reports whether a finding would meet a threshold without the witnesses that are dated after the query's time.
-func (v *View) datedBy(then earlier, finding uint64, f Finding, query *StoodQuery) (bool, error) {
-	at := query.At.UnixMicro()
-	if int64(f.LastAt) <= at {
-		return true, nil
-	} else if query.Open && f.ResolvedBy != "" { // a witness may be from before the resolve
-		return false, nil
-	}
+// listUnsure notes the claims by which a finding meets a threshold, and reports whether any answer could show that it stood.
+// They are its witnesses, or else all of its claims, where a citation or a resolve bears on the threshold.
+func (v *View) listUnsure(f *Stood, then earlier, finding uint64, t Threshold) (ok bool, err error) {
 	s, err := v.StageBefore(finding, then.claims)
 	if err != nil {
 		return false, err
 	}
+	var seqs []uint64
 	err = v.WithReckoning(&s, then.census, func(d *Dossier, r *Reckoning) error {
-		for _, seq := range r.Witnesses() {
-			if int64(d.Claims[d.below(seq)].At) > at {
-				f.Count, f.OpenCount, f.Nodes, f.Cited = f.Count-1, f.OpenCount-1, max(f.Nodes-1, 0), f.Cited-1
+		claims := d.Claims[:d.below(then.claims)]
+		switch {
+		case slices.ContainsFunc(claims, func(c counting.Claim) bool { return !c.States() && then.census.Voided(c.Enrolment, c.At, c.At) }):
+			// The void may have raised it, and no claim says when that came.
+		case t.MinCited > 0 || t.Open && slices.ContainsFunc(claims, func(c counting.Claim) bool { return c.Role == counting.Resolution }):
+			for i := range claims {
+				seqs = append(seqs, claims[i].Seq)
+			}
+		default:
+			seqs, f.spare = slices.Collect(maps.Values(r.Witnesses())), f.Count-max(t.MinCount, 1)
+			if t.MinNodes > 0 {
+				f.spare = min(f.spare, f.Nodes-t.MinNodes)
 			}
 		}
 		return nil
 	})
-	return err == nil && f.Count > 0 && f.Meets(query.Threshold), err
+	if err != nil || len(seqs) == 0 || len(seqs) > mostUnsure {
+		return false, err
+	}
+	f.unsure = make([]claim.ID, len(seqs))
+	for i, seq := range seqs {
+		if f.unsure[i], err = v.IDOf(seq); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }

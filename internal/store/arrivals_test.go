@@ -28,10 +28,16 @@ func numbersOf(f Finding) Finding {
 	return f
 }
 
-func stoodAt(t *testing.T, s *Store, threshold Threshold, at time.Time) map[claim.FindingID]Finding {
+func stoodAt(t *testing.T, s *Store, threshold Threshold, at time.Time, onPeer ...claim.ID) map[claim.FindingID]Finding {
 	t.Helper()
+	askPeer := func(ids []claim.ID) (accepted []bool, _ error) {
+		for _, id := range ids {
+			accepted = append(accepted, slices.Contains(onPeer, id))
+		}
+		return accepted, nil
+	}
 	stood := map[claim.FindingID]Finding{}
-	for query := (StoodQuery{Threshold: threshold, At: at, Limit: 3}); ; {
+	for query := (StoodQuery{Threshold: threshold, At: at, Limit: 3, AskPeer: askPeer}); ; {
 		page, next, err := s.Stood(t.Context(), query)
 		must(t, err)
 		for _, f := range page {
@@ -140,24 +146,35 @@ func TestAnArrivalOutlastsDropsAndRebuildsAndNoCrashMakesItWrong(t *testing.T) {
 	})
 }
 
-func TestDatesSayWhatStoodBeforeAStoreWasFilled(t *testing.T) {
+func TestAPeerSaysWhatStoodBeforeAStoreWasFilled(t *testing.T) {
 	w := newWorld(t, 1, 3)
-	s := w.open(disktest.New())
-	start := between()
-	observe := func(by int, subject string, after time.Duration) {
-		ingest(t, s, w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "v", At: uint64(start.Add(after).UnixMicro())}))
-	}
-	for subject, dates := range map[string][]time.Duration{"old": {-time.Hour, -time.Hour}, "seen again": {time.Second, -time.Hour, -time.Hour}, "rose": {-time.Hour, time.Second}} {
-		for by, after := range dates {
-			observe(by, subject, after)
+	s, peer := w.open(disktest.New()), w.open(disktest.New())
+	peer.FollowLab(inSync{})
+	var all []*made
+	var ids []claim.ID
+	observe := func(subject string, agents ...int) {
+		for _, by := range agents {
+			m := w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "v", At: uint64(time.Now().Add(-time.Hour).UnixMicro())})
+			ingest(t, peer, m)
+			all, ids = append(all, m), append(ids, m.id)
 		}
 	}
+	observe("old", 0, 1)
+	observe("seen again", 0, 1)
+	observe("rose", 0)
+	start, early := between(), len(ids)
+	observe("seen again", 2)
+	observe("rose", 1)
+	observe("new", 0, 1)
+	ingest(t, s, all...)
 	s.FollowLab(inSync{})
-	observe(2, "rose", -time.Hour) // after the fill, so its date does not matter
-	var subjects []string
-	for _, f := range stoodAt(t, s, Threshold{MinCount: 2}, start) {
-		subjects = append(subjects, f.Subject)
+	w.equal("what the peer had", peer.AcceptedBy(start, ids), []bool{true, true, true, true, true, false, false, false, false})
+	w.equal("the answers of the store that was empty", len(s.AcceptedBy(start, ids)), 0)
+
+	counts := map[string]int{}
+	for _, f := range stoodAt(t, s, Threshold{MinCount: 2}, start, ids[:early]...) {
+		counts[f.Subject] = f.Count
 	}
-	slices.Sort(subjects)
-	w.equal("what stood", subjects, []string{"old", "seen again"})
+	w.equal("what stood", counts, map[string]int{"old": 2, "seen again": 2})
+	w.equal("the findings that stood on nobody's word", len(stoodAt(t, s, Threshold{MinCount: 2}, start)), 0)
 }

@@ -1,4 +1,4 @@
-# 1400. The last release's import undoes a retraction (open)
+# 1400. The last release's import undoes a retraction
 
 Found by a model that imported one log twice in 384 ways: with either program, before and after `upgrade finalize`, with and without `--run`, and with a retraction, a void, a resolve or nothing between.
 Four went wrong, all alike. This version imports the log of a process that goes on after an error, at level 3 and with no `--run`. The claim is retracted or voided. The same agent imports the log with 1a5a7f9, and the count is 1 again.
@@ -8,4 +8,9 @@ Either program alone keeps it at 0, and so does the other order.
 
 It needs an old command after the upgrade's last step, as in a job whose image was not rebuilt. A second retraction ends it.
 
-**Not tried.** To take an observation's run for its key, where a withdrawn claim of its origin has that as both its report and its key.
+**Fix.** The node takes an observation with no key for a repeat if its run is the report of a withdrawn claim of its origin. It signs nothing, and answers with that claim.
+Only this release makes reports, so no history of 1a5a7f9 alone changes. The old command still prints that it published.
+
+We first meant it only for a claim whose key is its report. `TestTheLastReleasesImportUndoesNoRetraction` then showed a fifth way: `--run` on the first import, and none on the second.
+
+A rule of the count would hold across a split too, but the old import reads only its own node, so it has never had that.

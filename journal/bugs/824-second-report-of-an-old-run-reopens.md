@@ -1,4 +1,4 @@
-# 824. A second report of an old run reopens a finding (open)
+# 824. A second report of an old run reopens a finding (a stated limit)
 
 Found by a model that read the importer. An agent imports a SARIF report with `--run job-17`, and the finding is resolved. It then imports another report of that job under the same name, and `open_count` goes from 0 to 1. The first report, imported again, leaves it at 0. `count` stays right.
 
@@ -13,6 +13,16 @@ These were considered:
 
 The error shows a fixed bug as open, and hides none. To avoid it, give all the files of a job to one import.
 
-**Open for a report that says when it ended**, with a case in `test/open`: see [the second look](../design/two-histories.md). `import --built-at` now prevents it, but [the import does not trust the report's own time](../design/built-at.md).
+**A stated limit for a report that says when it ended.** [The second look](../design/two-histories.md) had kept this open, since such a file differs from a later one. But only if its clock is right. A finding is resolved at 10:30, and a second report of its job, ended "10:00Z", is imported at 11:00.
+
+| | History | Right answer |
+| --- | --- | --- |
+| 1 | The scan ended at 10:00. | Closed |
+| 2 | The job was run again, and ended at 10:59. Its scanner is 59 minutes slow, or writes a fixed time. | Open |
+
+The bytes, the flags and the times of both imports are the same, and the promises hold with any clocks. Unlike an `at`, nobody chose that time, and no node checks that clock.
+A third look tried to bound the scanner's error by the first report: it cannot be slower than that report's import less its stated end. A fixed time, or a second machine, defeats that. [Three other guards](../design/built-at.md) fail too.
+
+To close it would lose the page of a regression, so it opens. `import --built-at` is the remedy, and `built-at.txtar` holds both.
 
 **A stated limit for any other.** The second file may be from before the fix, or the job may have crashed again after it. The requests are the same, and a log has no time that can be trusted. With a `report` the rule could go by the run alone, but that would hide the regression, so the finding opens. `cannot-tell.txtar` holds that answer, and its remedy, a second resolve.

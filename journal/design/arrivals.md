@@ -48,7 +48,7 @@ The pager takes those as reported, and starts an ordinary watch. Three files and
 To resume a watch from that position was the other way. It would page each rise and fall of the wait, and fail after a drop, or if a void came before a restart.
 
 Where T lies in a vague span, or before the end of an empty disk's first fill, the dates decide: a finding stood if it did at the span's start, or if its witnesses from before T suffice at its end.
-Without that, a pager that boots with a new node would page the whole lab.
+Without that, a pager that boots with a new node would page the whole lab. That rule lost pages, and [a peer now decides](../bugs/1390-from-now-beside-a-wiped-node.md).
 
 **Cost.** A finding that rose after the node stopped, and before the pager first started, is now paged. The node sees that and 486 alike, and a missed page is the worse error.
 A new pager's first start with `--from now` waits for a node that has the call.

@@ -9,7 +9,7 @@ It allowed whatever a node has or could cheaply record, as long as nodes with th
 | 332 | Bo backdates his copy of job 1: 1. | Job 1 is Bo's, and he sends it late: 2. | Stands. It is 2. | Void the copy. |
 | 432 | Bo imports Ada's file before she does with `--run`: 1. | Both ran a tool that gave the same bytes: 2. | Stands. It is 2. | The copier retracts. |
 | 166 | A silent node is dead: drop the old claim. | It is cut off, and has acknowledged a relay of it: keep it. | Stands. It goes, and comes back. | A feed's reader skips ids that it has seen. |
-| 824 | A job's second file is from before the resolve: closed. | The job failed again after it: open. | Stands for a file with no time, which opens. **Open** for one with a time. | Resolve again. |
+| 824 | A job's second file is from before the resolve: closed. | The job failed again after it: open. | Stands, and [for a file with a time too](../bugs/824-second-report-of-an-old-run-reopens.md). It opens. | Resolve again. |
 | 479 | The voided claim that expired was of this log: 0. | It was of another: 1. | It stands only for a flood. [Fixed](../bugs/479-voided-claim-returns-after-expiry.md) for the rest. | Retract it. |
 
 ## Those that stand

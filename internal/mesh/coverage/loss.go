@@ -1,5 +1,7 @@
 package coverage
 
+import "time"
+
 // A disk is lost from when it is found empty, or short of what it had flushed, until one of these:
 //
 //   - The node is admitted, and has been in sync with a disk that is not lost, directly or through others.
@@ -33,3 +35,16 @@ func (t *Table) Lost() bool { return t.lost }
 
 // Blank reports whether it was found empty, and has not been admitted or founded since.
 func (t *Table) Blank() bool { return t.blank }
+
+// foundingLevel is the feature level of the first release whose blank disks admit nobody.
+const foundingLevel = 3
+
+// Hides reports whether a peer whose release knows a feature level must be told no watermarks. An earlier
+// release admits an empty disk that has met all others, so it must not meet this one until some disk is trusted.
+func (t *Table) Hides(now time.Duration, level uint64) bool {
+	if !t.blank || level >= foundingLevel {
+		return false
+	}
+	n := t.count(now, new(Verdict))
+	return n.level+n.unproven == 0
+}

@@ -83,6 +83,9 @@ func (h host) Failed(err error) {
 func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 	now, heartbeat := h.links.Now(), h.links.NewHeartbeat(l)
 	heartbeat.Ready, heartbeat.Busy, heartbeat.Ages = h.established(), h.repair.Busy(), h.coverage.Ages(now)
+	if h.coverage.Hides(now, l.Hello().Level) {
+		heartbeat.Ages = nil
+	}
 	heartbeat.Assumed, heartbeat.Excused = h.coverage.Excused()
 	heartbeat.Unproven, heartbeat.Lacking = h.coverage.AllUnproven(), h.coverage.Lacking()
 	heartbeat.Clocks, heartbeat.Health = h.clocks.Tell(l, !h.ready()), h.health.Tell(l)

@@ -44,6 +44,8 @@ func examples() []Message {
 		&Supply{Last: true, Compressed: true, Blocks: blocks},
 		&Taken{},
 		&CallBack{},
+		&Recall{Clock: 9, Ago: 3, IDs: []claim.ID{{1}, {2}}},
+		&Recalled{Held: []Holding{Absent, Accepted}},
 		&CallBack{Copy: true},
 		&Hello{Lowest: 4, Highest: 4, Purpose: Copy, Keeps: true},
 		&Receiving{},

@@ -1,0 +1,106 @@
+//go:build linux
+
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+func TestTheLastReleasesImportUndoesNoRetraction(t *testing.T) {
+	t.Parallel()
+	older, newer, log := lab.ReleasedBinary(t), lab.Binary(t), filepath.Join(t.TempDir(), "log")
+	must(t, os.WriteFile(log, []byte("==7==ERROR: AddressSanitizer: heap-buffer-overflow on address 0x60\n#0 0x55aa00001014 in main a.c:3\n"), 0o600))
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	a, other := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
+	for n, runs := range [][2]string{{"", ""}, {"job", ""}, {"job", "job"}} {
+		project := fmt.Sprintf("history%d.", n)
+		count := func() int { return a.list("/v1/findings", "prefix", project).Findings[0].Count }
+		var imported struct{ Claims []struct{ ID string } }
+		l.Binary = newer
+		must(t, json.Unmarshal(l.MustRun(a.Client, "import", log, "--project", project, "--run="+runs[0], "--json"), &imported))
+		l.MustRun(a.Client, "retract", imported.Claims[0].ID)
+		l.Binary = older
+		l.MustRun(a.Client, "import", log, "--project", project, "--run="+runs[1])
+		same(t, "the count of "+project, count(), 0)
+		l.MustRun(other.Client, "import", log, "--project", project)
+		same(t, "that count with another agent's import", count(), 1)
+	}
+}
+
+func TestAMixedLabThatLostEveryDiskWaitsForItsRestore(t *testing.T) {
+	t.Parallel()
+	for upgraded := 1; upgraded <= 2; upgraded++ {
+		t.Run(fmt.Sprint(upgraded, " upgraded"), func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.ReleasedBinary(t)})
+			stored, export := agentOf(t, l, 0, 0).observeMany("s", 1), filepath.Join(t.TempDir(), "export")
+			l.MustRun(l.Nodes[0].As(0), "export", export)
+			l.Kill(l.All()...)
+			for _, node := range l.All() {
+				l.Wipe(node)
+			}
+			l.Start(l.All()[upgraded:]...)
+			l.Binary = lab.Binary(t)
+			l.Start(l.All()[:upgraded]...)
+			l.Await("listening", listening, l.All()...)
+			wantRefusalsFor(t, l, 5*time.Second, l.All()...)
+			wantUnfounded(t, l, 0)
+			if l.Command(l.Nodes[0].As(0), "export", "-").Run() == nil {
+				t.Fatal("the empty lab was exported")
+			}
+			l.MustRun(l.Nodes[0].As(0), "restore", export)
+			for _, node := range l.All() {
+				same(t, "the first answer", agentOf(t, l, node, 0).awaitAnswer("/v1/claims/"+stored[0], nil).Code, http.StatusOK)
+			}
+		})
+	}
+}
+
+func TestAKilledNodeThatIsUpgradedAtANewAddressIsCovered(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.ReleasedBinary(t)})
+		awaitWhole(l)
+		l.Binary = lab.Binary(t)
+		for _, node := range l.All() {
+			l.Kill(node)
+			l.Silence(node)
+			readdress(t, l, node, fmt.Sprintf("127.2.0.%d:7401", 1+node))
+			l.Start(node)
+			l.AwaitReady(node)
+			l.Await("covering all", func(s httpapi.Status) bool { return s.Connected == 3 }, l.All()...)
+		}
+	})
+}
+
+// A new path stands for a new container's host name. The folder then says no more than that of a copy which has run.
+func TestAKilledNodeThatIsUpgradedInANewPlaceNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.ReleasedBinary(t)})
+		awaitWhole(l)
+		l.Kill(0)
+		l.Silence(0)
+		readdress(t, l, 0, "127.2.0.1:7401")
+		was := l.NodeDir(0)
+		l.Nodes[0].Dir += "-elsewhere"
+		must(t, os.Rename(was, l.NodeDir(0)))
+		l.Binary = lab.Binary(t)
+		l.Start(0)
+		wantWarning(t, l, 0, "duplicate", "--moved")
+		l.Await("covering the others", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Connected == 2 }, l.All()...)
+		l.Stop(0)
+		l.Serve = []string{"--moved"}
+		l.Start(0)
+		l.Await("covering all", func(s httpapi.Status) bool { return s.Connected == 3 }, l.All()...)
+	})
+}
