@@ -170,6 +170,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A full store](design/full-store.md)
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)
+- [Mending the index in place](design/mending-the-index.md)
 - [One pipeline for every way in](design/one-way-in.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
@@ -662,6 +663,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1012. Under a policy, feeds repeated claims](bugs/1012-feeds-repeated-claims.md)
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
 - [1020. A crash and a new address left a node uncovered](bugs/1020-a-crash-and-a-new-address.md)
+- [1031. One bad page rebuilds the whole index (open)](bugs/1031-one-bad-page-rebuilds-the-index.md)
 - [1120. A crowded lab stores half of its capacity in a heavy overload (open)](bugs/1120-a-crowded-lab-stores-half-in-an-overload.md)
 - [1121. A quiet publish waits where every core is full (open)](bugs/1121-a-quiet-publish-waits-on-full-cores.md)
 - [1200. Excerpts of a process that goes on after an error counted twice](bugs/1200-excerpts-of-a-recovering-process.md)

@@ -24,16 +24,15 @@ var slotBuffers = sync.Pool{New: func() any { return new([slotSize]byte) }}
 // with calls use with a unit's content, which is valid during the call. use must
 // not call the cache. If mapped, it tries a map of the file first.
 func (c *cache) with(f *file, e extent, mapped bool, use func(content []byte) error) error {
-	var unit []byte
 	if mapped {
-		unit = f.mapped(e)
+		if content := f.mappedContent(e); content != nil {
+			return use(content)
+		}
 	}
-	if unit != nil || e.Size > slotSize {
+	if e.Size > slotSize {
 		var content []byte
 		var err error
-		if unit != nil {
-			content, err = f.verify(unit, e.Offset)
-		} else if e.Size <= bufferSize {
+		if e.Size <= bufferSize {
 			buf := bulkBuffers.Get().(*[bufferSize]byte)
 			defer bulkBuffers.Put(buf)
 			content, err = f.readUnit(buf[:e.Size], e.Offset)

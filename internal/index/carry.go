@@ -25,9 +25,12 @@ func carriedKey(column int, end, owner uint64) (key [carriedKeySize]byte) {
 func OwnerOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[9:]) }
 
 // Carry keeps the bytes at an offset readable after DropBefore, until a Sieve
-// finds their owner dead. Any two carried ranges must be equal or disjoint.
+// finds their owner dead. Any two carried ranges must be equal or disjoint. In a column with Fields, each is one row.
 func (c *Column) Carry(content []byte, offset, owner uint64) {
 	key := carriedKey(c.number, offset+uint64(len(content)), owner)
+	if c.spec.Fields != nil {
+		content = c.spec.appendRow(nil, content)
+	}
 	c.carried.Put(key[:], content)
 }
 
@@ -41,7 +44,12 @@ func (c *Column) EachCarried(from, to uint64, fn func(offset uint64, content []b
 		return nil
 	}
 	low := carriedKey(c.number, from+1, 0)
+	var row []byte
 	return c.carried.Scan(bytes.Clone(low[:]), []byte{byte(c.number + 1)}, func(key, content []byte) bool {
+		if c.spec.Fields != nil {
+			row = c.spec.parseRow(row[:0], content)
+			content = row
+		}
 		offset := binary.BigEndian.Uint64(key[1:]) - uint64(len(content))
 		return offset < to && fn(offset, content)
 	})
@@ -70,9 +78,12 @@ func (c *Column) readCarried(p []byte, offset uint64) error {
 
 var carriedBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// withoutFilesBefore returns a column's files but for those that lie wholly below an offset.
-func withoutFilesBefore(files []columnFile, offset uint64) []columnFile {
-	for len(files) > 0 && files[0].end() <= offset {
+// withoutDropped returns a column's files but for those that lie wholly in its dropped prefix.
+func withoutDropped(files []columnFile, state columnState) []columnFile {
+	if state.Written <= state.First {
+		return nil
+	}
+	for len(files) > 1 && files[1].start <= state.First {
 		files = files[1:]
 	}
 	return slices.Clone(files)

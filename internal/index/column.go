@@ -85,8 +85,7 @@ func (c *Column) Prefetch(offset uint64) (inMemory bool) {
 		prefetch(unsafe.Pointer(&b[min(len(b), max(c.spec.Row, cacheLine/2))-1]))
 	} else if c.mapped && offset >= c.first && offset < c.length {
 		f, _ := c.fileAt(offset)
-		page, _ := f.pageAt(offset)
-		PrefetchBytes(f.file.mapped(page))
+		PrefetchBytes(f.file.mapped(f.pageAt(offset)))
 	}
 	return len(b) > 0
 }
@@ -151,36 +150,36 @@ func (c *Column) fileAt(offset uint64) (f columnFile, end uint64) {
 // readPages copies from offset on, out of one file.
 func (c *Column) readPages(p []byte, offset uint64) (n int, err error) {
 	f, end := c.fileAt(offset)
-	at, skip := f.pageAt(offset)
-	span := f.file.span
-	if len(p) < leastBulkRead {
-		err = c.db.cache.with(f.file, at, c.mapped, func(page []byte) (err error) {
-			n, err = c.readPage(p, page, skip, span)
-			return err
-		})
-		return n, err
+	at := f.pageAt(offset)
+	read := func(page []byte) error {
+		more, err := c.readPage(p[n:], page, int(offset+uint64(n)-f.spanStart(at.Offset)))
+		n, at.Offset = n+more, at.Offset+pageSize
+		return err
 	}
-	buf := bulkBuffers.Get().(*[bufferSize]byte)
-	defer bulkBuffers.Put(buf)
-	pages := buf[:min((skip+min(uint64(len(p)), end-offset)-1)/span+1, bufferSize/pageSize)*pageSize]
-	for err = f.file.readFull(pages, at.Offset); len(pages) > 0 && err == nil; pages, at.Offset, skip = pages[pageSize:], at.Offset+pageSize, 0 {
-		var page []byte
-		if page, err = f.file.verify(pages[:pageSize], at.Offset); err == nil {
-			var more int
-			more, err = c.readPage(p[n:], page, skip, span)
-			n += more
+	if len(p) >= leastBulkRead {
+		buf := bulkBuffers.Get().(*[bufferSize]byte)
+		defer bulkBuffers.Put(buf)
+		last := f.pageAt(min(offset+uint64(len(p)), end) - 1)
+		pages := buf[:min(last.Offset+pageSize-at.Offset, bufferSize)]
+		for err = f.file.readFull(pages, at.Offset); len(pages) > 0 && err == nil; pages = pages[pageSize:] {
+			var page []byte
+			if page, err = f.file.verify(pages[:pageSize], at.Offset); err == nil {
+				err = read(page)
+			}
 		}
+	}
+	for n == 0 && err == nil { // twice, for a row that has spilled
+		err = c.db.cache.with(f.file, at, c.mapped, read)
 	}
 	return n, err
 }
 
-// readPage copies from some way into a page's span to its end, at most.
-func (c *Column) readPage(p, page []byte, skip, span uint64) (n int, err error) {
+// readPage copies to a page's end, at most, from some way into its span. That is negative for rows that have spilled into it.
+func (c *Column) readPage(p, page []byte, skip int) (n int, err error) {
 	if c.spec.Fields == nil {
 		return copy(p, page[skip:]), nil
 	}
-	n, row := min(len(p), int(span-skip)), c.spec.Row
-	return n, packing(c.spec.Fields).unpack(p[:n], page, row, int(skip)/row, int(span)/row)
+	return c.spec.unpack(p, page, skip/c.spec.Row)
 }
 
 // forget drops from memory what is in files. So a commit's pages stay until the next Freeze.

@@ -104,7 +104,7 @@ func (db *DB) writeRuns(ctx context.Context, sources [][]cursor, sift Sifter, g 
 	if err != nil {
 		return nil, err
 	}
-	if f.size == 0 {
+	if f.size() == 0 {
 		return runs, db.discard(f)
 	}
 	for i, record := range records {
@@ -141,13 +141,13 @@ func (db *DB) install(s *frozenWrites, runs []*run, columns []columnWrite) {
 	}
 	for i, w := range columns {
 		db.committed[i] = w.state
-		if w.last.file != nil {
-			w.last.file.size = int64((w.state.Written-w.last.start)/w.last.file.span) * pageSize
+		for f, content := range w.written {
+			f.written.Store(content)
 		}
 		if w.fresh {
 			db.files[w.last.file.number], v.columns[i] = w.last.file, append(slices.Clip(v.columns[i]), w.last)
 		}
-		v.columns[i] = withoutFilesBefore(v.columns[i], w.state.First)
+		v.columns[i] = withoutDropped(v.columns[i], w.state)
 	}
 	db.replace(v, db.current.Load())
 	// The caller may keep the commit function, and with it s, for long.

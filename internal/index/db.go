@@ -5,8 +5,8 @@
 // memory until a commit makes them durable, atomically with the caller's record
 // of what they cover. On disk a table is a list of immutable sorted runs, which
 // are merged in the background, and a column is files of pages. One manifest
-// names them all. Every byte read is covered by a checksum, so damage gives
-// ErrCorrupt and never a wrong answer.
+// names them all. Every byte read is covered by a checksum. A bad sector is restored from
+// parity by whoever meets it, and worse damage gives ErrCorrupt, never a wrong answer.
 //
 // There is one writer at a time, which alone uses the DB's tables and columns,
 // Publish, Freeze and Unflushed. Everyone else reads a Snapshot.
@@ -15,6 +15,7 @@ package index
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// ErrCorrupt means that the index is damaged or of another format. Delete its
+// ErrCorrupt means that the index is damaged past mending, or of another format. Delete its
 // folder and rebuild it.
 var ErrCorrupt = errors.New("index is corrupt")
 
@@ -52,8 +53,10 @@ type ColumnSpec struct {
 	Name string
 	// Row is the bytes that the column has for each claim, or 0 if it has no such rows.
 	Row int
-	// Fields, if set, is the size of each field of a row, and has the rows packed on disk. See packing.
+	// Fields, if set, is the size of each field of a row, and has the rows packed on disk. See packing.go.
 	Fields []int
+	// Stride, unless it is 0, is the field by which the first usually rises from a row to the next, as a size does a position.
+	Stride int
 	// Whole says that it does not lose its old part when old claims go.
 	Whole bool
 }
@@ -91,6 +94,7 @@ type DB struct {
 	geometry geometry
 	cache    *cache
 	specs    []TableSpec
+	mends    mends
 
 	// These are the writer's.
 	tables  []Table
@@ -183,28 +187,34 @@ func (db *DB) DiskBytes() int64 {
 func (db *DB) diskBytes() int64 {
 	var total int64
 	for _, f := range db.files {
-		total += f.size
+		total += f.written.Load().sizeOnDisk()
 	}
 	return total
 }
 
-// Check reads every byte of the index from disk and tests its checksums. It
-// needs no lock, and is safe beside reads, writes and commits.
+// Check reads every byte of the index from disk, tests its checksums and mends what
+// it can. It needs no lock, and is safe beside reads, writes and commits.
 func (db *DB) Check(ctx context.Context) error {
 	db.mu.Lock()
-	sizes := make(map[*file]int64, len(db.files))
-	for _, f := range db.files {
-		f.retain()
-		sizes[f] = f.size
-	}
+	numbers := slices.Collect(maps.Keys(db.files))
 	db.mu.Unlock()
 
-	_, err := readManifest(db.fs, db.dir)
-	for f, size := range sizes {
-		if err == nil {
-			err = f.check(ctx, size)
+	_, sound, err := readManifest(db.fs, db.dir)
+	if errors.Is(err, ErrCorrupt) || err == nil && !sound {
+		db.mendManifest()
+		err = nil
+	}
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		db.mu.Lock()
+		f := db.files[numbers[i]]
+		if f != nil {
+			f.retain()
 		}
-		f.release()
+		db.mu.Unlock()
+		if f != nil {
+			err = f.check(ctx)
+			f.release()
+		}
 	}
 	return err
 }

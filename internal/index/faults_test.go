@@ -1,7 +1,6 @@
 package index
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -33,46 +32,12 @@ func expectState(t *testing.T, rng *rand.Rand, fs disk.FS, states ...*model) {
 	must(t, db.Close())
 }
 
-func TestFlippedBitIsFoundAndNeverServed(t *testing.T) {
-	forSeeds(t, 2, func(t *testing.T, rng *rand.Rand) {
-		fs, live := disktest.New(), newModel()
-		db := openTest(t, fs)
-		live.commitRounds(t, rng, db, 6, 60)
-		must(t, db.Close())
-		for _, path := range fs.Files(testDir) {
-			content, err := disk.ReadFile(fs, path)
-			must(t, err)
-			for at := rng.IntN(7); at < len(content); at += 1 + rng.IntN(len(content)/150+1) {
-				bit := int64(8*at + rng.IntN(8))
-				must(t, fs.FlipBit(path, bit))
-				if err := live.readDamaged(rng, fs); !errors.Is(err, ErrCorrupt) {
-					t.Fatalf("bit %d of %s: got %v, want ErrCorrupt", bit, path, err)
-				}
-				must(t, fs.FlipBit(path, bit))
-			}
-		}
-		expectState(t, rng, fs, live)
-	})
-}
-
-// readDamaged returns the first error or wrong answer. It also requires that
-// Check alone finds the damage.
-func (m *model) readDamaged(rng *rand.Rand, fs disk.FS) error {
-	db, err := open(fs, testDir, testTables, testColumns, tinyGeometry)
-	if err != nil {
-		return err
-	}
-	if !errors.Is(db.Check(context.Background()), ErrCorrupt) {
-		return errors.New("damage that Check missed")
-	}
-	return errors.Join(m.compare(rng, db), db.Close())
-}
-
 func TestMergeDoesNotLaunderDamage(t *testing.T) {
 	fs, live, rng := disktest.New(), newModel(), rand.New(rand.NewPCG(1, 1))
 	db := openTest(t, fs)
 	live.commitRounds(t, rng, db, 1, 30)
-	must(t, fs.FlipBit(db.version().tables[0].runs[0].file.path, 80))
+	f := db.version().tables[0].runs[0].file
+	must(t, errors.Join(fs.FlipBit(f.path, 80), fs.FlipBit(f.path, 8*f.written.Load().sizeOnDisk()-1))) // and its parity
 	var err error
 	for i := 0; i < 20 && err == nil; i++ {
 		live.write(rng, db, 30)

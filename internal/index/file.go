@@ -1,17 +1,14 @@
 package index
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -35,11 +32,13 @@ type file struct {
 
 	span uint64 // as in columnFile, or 0 in a run file; a column's may grow
 
-	// A run file is immutable once finished, and has a checksum of the whole. A
-	// column's size is what is committed. Either is closed with its last reference.
-	size int64
-	sum  uint32
-	refs atomic.Int32
+	// A run file is immutable once finished. Of a column's,
+	// this is what is committed. Either is closed with its last reference.
+	written atomic.Pointer[written]
+	refs    atomic.Int32
+
+	mends   *mends
+	mending sync.Mutex // bounds the memory of readers that meet the same damage
 
 	mapping    atomic.Pointer[[]byte]
 	unmappable atomic.Bool
@@ -75,10 +74,13 @@ func (db *DB) openFile(number, span uint64, create bool) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: opened, path: path, number: number, span: span}
+	f := &file{File: opened, path: path, number: number, span: span, mends: &db.mends}
+	f.written.Store(new(written))
 	f.retain()
 	return f, nil
 }
+
+func (f *file) size() int64 { return f.written.Load().Size }
 
 func (f *file) retain() { f.refs.Add(1) }
 
@@ -103,34 +105,22 @@ func (f *file) appendUnit(b, content []byte, offset int64) []byte {
 	return binary.LittleEndian.AppendUint32(append(b, content...), f.checksum(content, offset))
 }
 
-// verify returns the content of the unit that was read at offset.
-func (f *file) verify(unit []byte, offset int64) ([]byte, error) {
+// isSound reports whether the unit that was read at offset has the right checksum.
+func (f *file) isSound(unit []byte, offset int64) bool {
 	end := len(unit) - sumSize
-	if end < 0 || f.checksum(unit[:end], offset) != binary.LittleEndian.Uint32(unit[end:]) {
-		return nil, fmt.Errorf("%w: bad checksum in %s at %d", ErrCorrupt, f.path, offset)
-	}
-	return unit[:end], nil
+	return end >= 0 && f.checksum(unit[:end], offset) == binary.LittleEndian.Uint32(unit[end:])
 }
 
-// readFull fills p with unverified bytes that the manifest says are there.
-func (f *file) readFull(p []byte, offset int64) error {
-	n, err := f.ReadAt(p, offset)
-	switch {
-	case n == len(p):
-		return nil
-	case errors.Is(err, io.EOF):
-		return fmt.Errorf("%w: %s ends before %d", ErrCorrupt, f.path, offset+int64(len(p)))
+// verify returns the content of the unit that was read at offset, which it mends if need be.
+func (f *file) verify(unit []byte, offset int64) ([]byte, error) {
+	if !f.isSound(unit, offset) {
+		if err := f.mend(unit, offset); err != nil {
+			return nil, err
+		} else if !f.isSound(unit, offset) {
+			return nil, fmt.Errorf("%w: bad checksum in %s at %d", ErrCorrupt, f.path, onDisk(offset))
+		}
 	}
-	return readError(err)
-}
-
-// readError counts an unreadable sector as damage. A file system with checksums
-// of its own reports a flipped bit so, and a rebuild loses nothing.
-func readError(err error) error {
-	if errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
+	return unit[:len(unit)-sumSize], nil
 }
 
 // readUnit reads the unit at offset into buf, which has its size, and returns
@@ -144,7 +134,7 @@ func (f *file) readUnit(buf []byte, offset int64) ([]byte, error) {
 
 // holds reports whether e lies within a run file.
 func (f *file) holds(e extent) bool {
-	return e.Offset >= 0 && e.Size >= 0 && e.Size <= f.size-e.Offset
+	return e.Offset >= 0 && e.Size >= 0 && e.Size <= f.size()-e.Offset
 }
 
 // load returns the content of a run file's unit, in new memory.
@@ -155,48 +145,11 @@ func (f *file) load(e extent) ([]byte, error) {
 	return f.readUnit(make([]byte, e.Size), e.Offset)
 }
 
-// stream passes the first size bytes of the file to fn, a buffer at a time.
-func (f *file) stream(ctx context.Context, size int64, fn func(b []byte, offset int64) error) error {
-	buf := make([]byte, min(size, bufferSize))
-	for offset := int64(0); offset < size; offset += bufferSize {
-		b := buf[:min(size-offset, bufferSize)]
-		if err := errors.Join(ctx.Err(), f.readFull(b, offset)); err != nil {
-			return err
-		}
-		if err := fn(b, offset); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// check tests a column's pages up to a size, or a run file against the checksum of the whole.
-func (f *file) check(ctx context.Context, size int64) error {
-	if f.span > 0 {
-		return f.stream(ctx, size, func(b []byte, offset int64) (err error) {
-			for at := 0; at+pageSize <= len(b) && err == nil; at += pageSize {
-				_, err = f.verify(b[at:at+pageSize], offset+int64(at))
-			}
-			return err
-		})
-	}
-	var sum uint32
-	err := f.stream(ctx, size, func(b []byte, _ int64) error {
-		sum = crc32.Update(sum, castagnoli, b)
-		return nil
-	})
-	if err == nil && sum != f.sum {
-		return fmt.Errorf("%w: bad checksum of %s", ErrCorrupt, f.path)
-	}
-	return err
-}
-
 // fileWriter appends units to a new run file. Its first error sticks.
 type fileWriter struct {
-	file   *file
+	appender
 	buf    []byte
 	synced int64
-	err    error
 	hashes []uint64 // of the keys in the part that is being written
 }
 
@@ -214,10 +167,13 @@ func (db *DB) writeRunFile(write func(*fileWriter) error) (*file, error) {
 		*w = fileWriter{buf: w.buf[:0], hashes: w.hashes[:0]}
 		fileWriters.Put(w)
 	}()
-	w.file = f
+	w.appender = f.appender()
 	if err = write(w); err == nil {
-		w.flush(true)
-		err = w.err
+		w.flush()
+		w.seal()
+		var whole *written
+		whole, err = w.sync()
+		f.written.Store(whole)
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.discard(f))
@@ -232,26 +188,22 @@ func (db *DB) discard(f *file) error {
 	return db.fs.Remove(f.path)
 }
 
-func (w *fileWriter) offset() int64 { return w.file.size + int64(len(w.buf)) }
+func (w *fileWriter) offset() int64 { return w.Size + int64(len(w.buf)) }
 
 func (w *fileWriter) writeUnit(content []byte) extent {
 	offset := w.offset()
 	w.buf = w.file.appendUnit(w.buf, content, offset)
 	if len(w.buf) >= bufferSize {
-		w.flush(offset-w.synced >= syncEvery)
+		w.flush()
+	}
+	if w.Size-w.synced >= syncEvery {
+		_, _ = w.sync() // the error sticks
+		w.synced = w.Size
 	}
 	return extent{Offset: offset, Size: int64(len(content) + sumSize)}
 }
 
-func (w *fileWriter) flush(sync bool) {
-	f := w.file
-	if w.err == nil {
-		_, w.err = f.WriteAt(w.buf, f.size)
-	}
-	f.sum = crc32.Update(f.sum, castagnoli, w.buf)
-	f.size += int64(len(w.buf))
+func (w *fileWriter) flush() {
+	w.append(w.buf)
 	w.buf = w.buf[:0]
-	if w.err == nil && sync {
-		w.err, w.synced = f.Sync(), f.size
-	}
 }

@@ -15,11 +15,11 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// The manifest file is a line that names the format of the whole index, a
-// manifest in CBOR, and a CRC-32C of both.
+// The manifest file is a line that names the format of the whole index, and a manifest
+// in CBOR. They are padded to whole sectors, and followed by their parity and a CRC-32C of it all.
 const (
 	manifestName = "manifest"
-	formatName   = "echomem index 3"
+	formatName   = "echomem index 4"
 )
 
 // manifest names everything in an index. Tables and columns are in the order
@@ -33,9 +33,8 @@ type manifest struct {
 }
 
 type fileRecord struct {
-	Size int64
-	Sum  uint32
-	Span uint64
+	Written written
+	Span    uint64
 }
 
 type tableRecord struct {
@@ -51,44 +50,86 @@ type runRecord struct {
 }
 
 type columnRecord struct {
-	Name  string
-	State columnState
-	Files []uint64 // in order
+	Name   string
+	State  columnState
+	Files  []uint64 // in order
+	Starts []uint64 // of each
 }
 
 func (m *manifest) encode() ([]byte, error) {
 	body, err := cbor.Marshal(m)
-	b := append([]byte(formatName+"\n"), body...)
-	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)), err
+	return protect(append([]byte(formatName+"\n"), body...)), err
 }
 
-func decodeManifest(b []byte) (*manifest, error) {
-	format, body, _ := bytes.Cut(b, []byte("\n"))
+// protect pads a manifest's text, ends it in a checksum, and adds the parity and a second checksum.
+// By the second, any release can tell another's manifest from a damaged one.
+func protect(b []byte) []byte {
+	b = appendSum(append(b, make([]byte, sectorsIn(len(b)+sumSize)*sectorSize-sumSize-len(b))...))
+	return appendSum(append(b, parityOf(b).bytes()...))
+}
+
+// restoreManifest returns the text of a damaged manifest file, or nil.
+func restoreManifest(b []byte) []byte {
+	for size := sectorSize; size < len(b); size += sectorSize {
+		if text := slices.Clip(b[:size]); size+paritySize(size)+sumSize == len(b) {
+			if !endsInSum(text) {
+				parityIn(b[size:], size).restore(text)
+			}
+			if endsInSum(text) {
+				return text
+			}
+		}
+	}
+	return nil
+}
+
+func appendSum(b []byte) []byte {
+	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+func endsInSum(b []byte) bool {
 	end := len(b) - sumSize
-	whole := len(body) >= sumSize && crc32.Checksum(b[:end], castagnoli) == binary.LittleEndian.Uint32(b[end:])
-	switch {
-	case whole && string(format) != formatName:
-		return nil, fmt.Errorf("%w: it is %.40q, and this program reads %q", ErrOtherFormat, format, formatName)
-	case !whole:
-		return nil, fmt.Errorf("%w: bad checksum of the manifest, which starts with %.40q; this program reads %q", ErrCorrupt, format, formatName)
-	}
-	m := &manifest{}
-	if err := cbor.Unmarshal(body[:len(body)-sumSize], m); err != nil {
-		return nil, fmt.Errorf("%w: manifest: %w", ErrCorrupt, err)
-	}
-	return m, nil
+	return end > 0 && crc32.Checksum(b[:end], castagnoli) == binary.LittleEndian.Uint32(b[end:])
 }
 
-// readManifest returns nil if nothing was ever committed in dir.
-func readManifest(fsys disk.FS, dir string) (*manifest, error) {
-	b, err := disk.ReadFile(fsys, filepath.Join(dir, manifestName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+func decodeManifest(b []byte) (m *manifest, sound bool, err error) {
+	text, sound := b, endsInSum(b)
+	if !sound {
+		text = restoreManifest(slices.Clone(b))
 	}
-	if err != nil {
-		return nil, readError(err)
+	format, body, _ := bytes.Cut(text, []byte("\n"))
+	if text == nil {
+		return nil, false, fmt.Errorf("%w: bad checksum of the manifest, which starts with %.16q; this program reads %q", ErrCorrupt, b, formatName)
+	} else if string(format) != formatName {
+		return nil, false, fmt.Errorf("%w: it is %.40q, and this program reads %q", ErrOtherFormat, format, formatName)
+	}
+	m = new(manifest)
+	if _, err := cbor.UnmarshalFirst(body, m); err != nil {
+		return nil, false, fmt.Errorf("%w: manifest: %w", ErrCorrupt, err)
+	}
+	return m, sound, nil
+}
+
+// readManifest returns nil if nothing was ever committed in dir. It also reports whether the file needed no mending.
+func readManifest(fsys disk.FS, dir string) (m *manifest, sound bool, err error) {
+	f, err := fsys.OpenFile(filepath.Join(dir, manifestName), false)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, true, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	size, err := f.Size()
+	b := make([]byte, size)
+	if err := errors.Join(err, readSectors(f, b, 0), f.Close()); err != nil {
+		return nil, false, err
 	}
 	return decodeManifest(b)
+}
+
+// mendManifest writes a damaged manifest again. If it cannot, the next commit does.
+func (db *DB) mendManifest() {
+	_ = db.writeManifest()
+	db.mends.tell(filepath.Join(db.dir, manifestName) + " was damaged, and is restored")
 }
 
 // describe returns the manifest of the tables' runs and the columns' committed
@@ -96,7 +137,7 @@ func readManifest(fsys disk.FS, dir string) (*manifest, error) {
 func (db *DB) describe() *manifest {
 	m := &manifest{Meta: db.meta, NextFile: db.nextFile, Files: map[uint64]fileRecord{}}
 	v := db.version()
-	v.eachFile(func(f *file) { m.Files[f.number] = fileRecord{f.size, f.sum, f.span} })
+	v.eachFile(func(f *file) { m.Files[f.number] = fileRecord{*f.written.Load(), f.span} })
 	for i, t := range v.tables {
 		table := tableRecord{Name: db.specs[i].Name}
 		for _, r := range t.runs {
@@ -107,7 +148,7 @@ func (db *DB) describe() *manifest {
 	for i, files := range v.columns {
 		column := columnRecord{Name: db.current.Load().columns[i].spec.Name, State: db.committed[i]}
 		for _, f := range files {
-			column.Files = append(column.Files, f.file.number)
+			column.Files, column.Starts = append(column.Files, f.file.number), append(column.Starts, f.start)
 		}
 		m.Columns = append(m.Columns, column)
 	}
@@ -164,7 +205,7 @@ func (db *DB) recover() error {
 	if err := db.fs.SyncDir(db.dir); err != nil {
 		return err
 	}
-	m, err := readManifest(db.fs, db.dir)
+	m, sound, err := readManifest(db.fs, db.dir)
 	if err != nil {
 		return err
 	}
@@ -173,7 +214,11 @@ func (db *DB) recover() error {
 			return err
 		}
 	}
-	return db.removeStrays(names)
+	err = db.removeStrays(names)
+	if err == nil && !sound {
+		db.mendManifest()
+	}
+	return err
 }
 
 func (db *DB) load(m *manifest) (err error) {
@@ -208,11 +253,16 @@ func (db *DB) loadFile(number uint64, record fileRecord) error {
 	if err != nil {
 		return err
 	}
-	db.files[number], f.size, f.sum = f, record.Size, record.Sum
+	w := &record.Written
+	db.files[number] = f
+	if _, open := w.lastStripe(); w.Size < 0 || w.Size >= 1<<62 || len(w.Parity) != 0 && len(w.Parity) != paritySize(open) {
+		return fmt.Errorf("%w: the manifest's record of %s is malformed", ErrCorrupt, f.path)
+	}
+	f.written.Store(w)
 	// An unfinished commit may have left more in a column's file.
 	size, err := f.Size()
-	if err == nil && (f.size < 0 || size < f.size || size > f.size && f.span == 0) {
-		return fmt.Errorf("%w: %s has %d bytes, not %d", ErrCorrupt, f.path, size, f.size)
+	if want := w.sizeOnDisk(); err == nil && (size < want || size > want && f.span == 0) {
+		return fmt.Errorf("%w: %s has %d bytes, not %d", ErrCorrupt, f.path, size, want)
 	}
 	return err
 }

@@ -27,17 +27,36 @@ func (s *Snapshot) Mapped(room *Snapshot, fn func(*Snapshot) error) (err error) 
 		room.Value, room.version = nil, nil
 		// A file that is cut short or unreadable gives a fault, where a read would give an error.
 		if problem := recover(); problem != nil {
-			if _, isFault := problem.(interface{ Addr() uintptr }); !isFault {
-				panic(problem)
-			}
+			onlyFault(problem)
 			err = fmt.Errorf("%w: a file cannot be read: %v", ErrCorrupt, problem)
 		}
 	}()
 	return fn(room)
 }
 
-// mapped returns a unit as it lies in a map of its file, unverified, or nil if the file cannot be mapped.
+// mappedContent returns the content of a sound unit as it lies in a map of its file. Otherwise
+// it returns nil, also for a sector that the disk cannot give, and a read can then mend the unit.
+func (f *file) mappedContent(e extent) []byte {
+	defer func() { onlyFault(recover()) }()
+	if unit := f.mapped(e); f.isSound(unit, e.Offset) {
+		return unit[:len(unit)-sumSize]
+	}
+	return nil
+}
+
+// onlyFault goes on with a panic that is no fault of memory.
+func onlyFault(problem any) {
+	if _, isFault := problem.(interface{ Addr() uintptr }); problem != nil && !isFault {
+		panic(problem)
+	}
+}
+
+// mapped returns a unit as it lies in a map of its file, unverified, or nil if it is in two stripes or the file cannot be mapped.
 func (f *file) mapped(e extent) []byte {
+	if e.Offset%stripeSize+e.Size > stripeSize {
+		return nil
+	}
+	e.Offset = onDisk(e.Offset)
 	end := e.Offset + e.Size
 	if m := f.mapping.Load(); m != nil && end <= int64(len(*m)) {
 		return (*m)[e.Offset:end]

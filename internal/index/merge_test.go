@@ -49,11 +49,11 @@ func TestMergesNeedLittleSpareDisk(t *testing.T) {
 	})
 	for range 600 {
 		for range 50 {
-			db.Table("text").Put(randomBytes(rng, 40), nil)
+			db.Table("text").Put(randomBytes(rng, 40), make([]byte, 400))
 		}
 		must(t, db.Freeze(nil)())
 		db.merges.Wait()
-		if used := fs.Used(); used > 500_000 && peak.Load() > used+used/8 {
+		if used := fs.Used(); used > 5_000_000 && peak.Load() > used+used/8 {
 			t.Fatalf("an index of %d bytes needed %d", used, peak.Load())
 		}
 	}
@@ -86,7 +86,7 @@ func TestAbsentKeysRarelyReadTheDisk(t *testing.T) {
 func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
 	fs, rng := disktest.New(), rand.New(rand.NewPCG(4, 4))
 	db := openTest(t, fs)
-	const claims, size, dropped = 3000, 40, 2700
+	const claims, size, dropped = 3000, 400, 2700
 	dead := func(n uint64) bool { return n < dropped && n%50 != 0 }
 	rows := randomBytes(rng, claims*size)
 	for n := range uint64(claims) {

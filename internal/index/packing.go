@@ -3,41 +3,41 @@ package index
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
+	"sync"
 )
 
-// A packing is the sizes of a row's fields, up to mostFields, each a little-endian number of 1 to 7 bytes. Rows that are
-// near each other differ little, and many of their fields are 0, so a page holds them a field at a time:
+// A row's fields, up to mostFields in mostRowBytes, are little-endian numbers of 1 to 7 bytes. Rows that are near
+// each other differ little, and many of their fields are 0, so a page holds them a field at a time:
 //
-//	bytes  for each field: its width in bits, plus sparse if some rows have 0 there and some do not
-//	bytes  a row with the least value of each field that is not 0
-//	bits   for each field: if it is sparse, a bit for each row that has a value; then each value, less the least
+//	2 bytes  its rows
+//	2 bytes  how many of them have spilled from the page before
+//	bytes    for each field, a layout
+//	bits     for each field: its least value that is not 0;
+//	         if it is sparse, a bit for each row that has a value;
+//	         if it has two widths, a bit for each value that is wide;
+//	         the narrow values, and then the wide ones, less the least
 //
-// Any row can be read without the others.
-type packing []int
-
+// With a Stride, the first field is stored less the strides of the page's earlier rows.
 const (
-	sparse       = 0x80
-	mostPageRows = 128
+	pageHeader = 4
+	// A page is meant for up to mostSpanRows, and one in mostSpilled of those may spill.
+	mostSpanRows, mostSpilled = 512, 2
+	mostPageRows              = mostSpanRows + mostSpanRows/mostSpilled
 	// word is how much is loaded or stored at once, so there must be as much room after the last field or bit.
 	word = 8
-	// mostPacked is the most bytes that packed rows may take of a page. A field that starts after that can still be looked at.
-	mostPacked = pageContent - word - mostPageRows/8
+	// mostBits is how much of a page packed rows may take.
+	mostBits   = 8 * (pageContent - word)
 	mostFields = 12
 )
 
-// bitsAt returns up to 56 bits from a place in b.
-func bitsAt(b []byte, at, n uint) uint64 {
-	return binary.LittleEndian.Uint64(b[at/8:]) >> (at % 8) & (1<<(n%64) - 1)
-}
+// layout is how a page holds a field: its two widths (6 bits each), the bytes of its least value (3), and whether it is sparse.
+type layout uint16
 
-// onesAt counts the set bits among so many from a place in b.
-func onesAt(b []byte, at, n uint) (ones uint) {
-	for ; n > 56; at, n = at+56, n-56 {
-		ones += uint(bits.OnesCount64(bitsAt(b, at, 56)))
-	}
-	return ones + uint(bits.OnesCount64(bitsAt(b, at, n)))
-}
+const sparse layout = 1 << 15
+
+func (l layout) wide() uint       { return uint(l & 63) }
+func (l layout) narrow() uint     { return uint(l >> 6 & 63) }
+func (l layout) leastBytes() uint { return uint(l >> 12 & 7) }
 
 // bitWriter writes bits from a place in a buffer, and zeros after them.
 type bitWriter struct {
@@ -51,91 +51,158 @@ func (w bitWriter) put(b []byte, value uint64, width uint) bitWriter {
 	return bitWriter{w.at + width, all >> ((w.at%8 + width) & 56)}
 }
 
-// putAll puts each value less the least. It is not inlined, so that its loop has the registers to itself.
+// putAll puts some values. It is not inlined, so that its loop has the registers to itself.
 //
 //go:noinline
-func (w bitWriter) putAll(b []byte, values []uint64, least uint64, width uint) bitWriter {
+func (w bitWriter) putAll(b []byte, values []uint64, width uint) bitWriter {
 	for i := 0; i < len(values) && width > 0; i++ {
-		w = w.put(b, values[i]-least, width)
+		w = w.put(b, values[i], width)
 	}
 	return w
 }
 
-// gather adds to so many values those of a field that are not 0, in up to 32 rows. It keeps the
-// greatest and one less than the least, and returns a bit for each row that had one.
-func gather(values *[mostPageRows]uint64, some int, least, most uint64, field []byte, size int, mask uint64) (_ int, _, _ uint64, present uint32) {
-	rows := 0
-	for at := 0; at+word < len(field); at, rows = at+size, rows+1 {
-		v := binary.LittleEndian.Uint64(field[at:at+word]) & mask
-		has := -v >> 63
-		values[uint(some)%mostPageRows], least, most = v, min(least, v-1), max(most, v)
-		some, present = some+int(has), present>>1|uint32(has)<<31
+// split puts a bit for each value that is above a limit. It moves those to the front, and copies the others to low.
+//
+//go:noinline
+func (w bitWriter) split(b []byte, values []uint64, limit uint64, low *[mostPageRows]uint64) (_ bitWriter, high int) {
+	for first := 0; first < len(values); first += 32 {
+		end, marks := min(first+32, len(values)), uint64(0)
+		for i := first; i < end; i++ {
+			v := values[i]
+			above := (limit - v) >> 63
+			values[high], low[i-high] = v, v
+			high, marks = high+int(above), marks|above<<(i%32)
+		}
+		w = w.put(b, marks, uint(end-first))
 	}
-	return some, least, most, present >> (32 - rows)
+	return w, high
 }
 
-// pack appends so many rows of a size, which must have a word of capacity after them.
-func (p packing) pack(b, rows []byte, size int) []byte {
-	start, n := len(b), len(rows)/size
-	b = slices.Grow(b, len(p)+size+len(rows)+len(p)*n/8+2*word)
-	page, w := b[start:cap(b)], bitWriter{at: 8 * uint(len(p)+size)}
-	var values [mostPageRows]uint64
-	at := 0
-	for i, bytes := range p {
-		var present [mostPageRows / 32]uint32
-		some, least, most := 0, ^uint64(0), uint64(0)
-		for row := 0; row < n; row += 32 {
-			field := rows[row*size+at : min(row+32, n)*size+word]
-			some, least, most, present[row/32] = gather(&values, some, least, most, field, size, 1<<(8*bytes)-1)
-		}
-		least++
-		width := uint(bits.Len64(most - least))
-		page[i] = byte(width)
-		if some > 0 && some < n {
-			page[i] |= sparse
-			for row := 0; row < n; row += 32 {
-				w = w.put(page, uint64(present[row/32]), uint(min(n-row, 32)))
-			}
-		}
-		w = w.putAll(page, values[:some], least, width)
-		for ; bytes > 0; bytes, at, least = bytes-1, at+1, least>>8 {
-			page[len(p)+at] = byte(least)
-		}
-	}
-	return b[:start+int(w.at+7)/8]
+// packer has the memory for packing a page.
+type packer struct {
+	fields [mostFields]packedField
+	spare  [mostPageRows]uint64
 }
 
-// unpack fills dst with whole rows of a size, from one on, out of a page that has n.
-func (p packing) unpack(dst, page []byte, size, first, n int) error {
-	// For each field: where its bits of presence start or 0, where the next value is, and what to add to it.
-	var fields [mostFields]struct {
-		present, next, width uint16
-		at                   uint8
-		least                uint64
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+type packedField struct {
+	layout
+	least  uint64
+	values [mostPageRows]uint64
+}
+
+// choose sets the layout that suits the first n values, and returns the bits that they then take.
+func (f *packedField) choose(n int) (size uint) {
+	least, most, some := ^uint64(0), uint64(0), uint(0)
+	for _, v := range f.values[:n] {
+		least, most, some = min(least, v-1), max(most, v), some+uint(-v>>63)
 	}
-	at, bit := 0, 8*uint(len(p)+size)
-	for i, bytes := range p {
-		f, width, some, before := &fields[i], uint(page[i]&^sparse), uint(n), uint(first)
-		if page[i]&sparse != 0 {
-			some, before = onesAt(page, bit, some), onesAt(page, bit, before)
-			f.present, bit = uint16(bit), bit+uint(n)
+	f.least = least + 1
+	wide := uint(bits.Len64(most - f.least))
+	narrow, size := wide, some*wide
+	if wide > 1 {
+		var widths [65]uint16 // a 0 counts as 64
+		for _, v := range f.values[:n] {
+			widths[bits.Len64(v-f.least)]++
 		}
-		f.next, f.width, f.at, f.least = uint16(bit+before*width), uint16(width), uint8(at), bitsAt(page[len(p)+at:], 0, 8*uint(bytes))
-		if at, bit = at+bytes, bit+some*width; bit > 8*mostPacked {
-			return errBadBlock
-		}
-	}
-	var row [1<<8 + word]byte
-	for r := uint(first); len(dst) > 0; r++ {
-		for i := range p {
-			f, has := &fields[i], uint64(1)
-			if f.present != 0 {
-				has = bitsAt(page, uint(f.present)+r, 1)
+		for width, above := wide, uint(0); width > 0 && above < some; width-- {
+			above += uint(widths[width])
+			if mixed := some + above*wide + (some-above)*(width-1); mixed < size {
+				narrow, size = width-1, mixed
 			}
-			binary.LittleEndian.PutUint64(row[f.at:], (f.least+bitsAt(page, uint(f.next), uint(f.width)))&-has) // the next overwrites the rest
-			f.next += f.width & -uint16(has)
 		}
-		dst = dst[copy(dst, row[:size]):]
 	}
-	return nil
+	f.layout = layout(wide | narrow<<6 | uint(bits.Len64(f.least)+7)/8<<12)
+	if some > 0 && some < uint(n) {
+		f.layout, size = f.layout|sparse, size+uint(n)
+	}
+	return size + 8*(2+f.leastBytes())
+}
+
+// bitsOf returns the bits that one row's value takes.
+func (f *packedField) bitsOf(row int) (size uint) {
+	if f.layout&sparse != 0 {
+		size++
+	}
+	switch v := f.values[row]; {
+	case v == 0:
+		return size
+	case f.narrow() == f.wide():
+		return size + f.wide()
+	case (v-f.least)>>f.narrow() == 0:
+		return size + 1 + f.narrow()
+	}
+	return size + 1 + f.wide()
+}
+
+// pack fills a page with as many rows as fit, and returns how many. They must have a word of capacity after them.
+func (p *packer) pack(s *ColumnSpec, page, rows []byte, spilled int) (n int) {
+	n = len(rows) / s.Row
+	fields, size := p.fields[:len(s.Fields)], uint(8*pageHeader)
+	p.gather(s, rows[:len(rows)+word], n)
+	for i := range fields {
+		size += fields[i].choose(n)
+	}
+	for ; size > mostBits; n-- {
+		for i := range fields {
+			size -= fields[i].bitsOf(n - 1)
+		}
+	}
+	w := bitWriter{}.put(page, uint64(n|spilled<<16), 8*pageHeader)
+	for i := range fields {
+		w = w.put(page, uint64(fields[i].layout), 16)
+	}
+	for i := range fields {
+		w = p.putField(w, page, &fields[i], n)
+	}
+	return n
+}
+
+func (p *packer) gather(s *ColumnSpec, rows []byte, n int) {
+	for i, bytes := range s.Fields {
+		values, mask := p.fields[i].values[:n], s.mask(i)
+		for row, at := 0, 0; row < len(values); row, at = row+1, at+s.Row {
+			values[row] = binary.LittleEndian.Uint64(rows[at:at+word]) & mask
+		}
+		rows = rows[bytes:]
+	}
+	for row, strides := 0, uint64(0); row < n && s.Stride != 0; row++ {
+		first := &p.fields[0].values[row]
+		*first, strides = (*first-strides)&s.mask(0), strides+p.fields[s.Stride].values[row]
+	}
+}
+
+func (p *packer) putField(w bitWriter, page []byte, f *packedField, n int) bitWriter {
+	w = w.put(page, f.least, 8*f.leastBytes())
+	if f.layout&sparse != 0 {
+		w, n = w.split(page, f.values[:n], 0, &p.spare)
+	}
+	for i := range f.values[:n] {
+		f.values[i] -= f.least
+	}
+	wide := n
+	if f.narrow() != f.wide() {
+		w, wide = w.split(page, f.values[:n], 1<<f.narrow()-1, &p.spare)
+	}
+	return w.putAll(page, p.spare[:n-wide], f.narrow()).putAll(page, f.values[:wide], f.wide())
+}
+
+// appendRow appends one row by itself, as a varint for each field.
+func (s *ColumnSpec) appendRow(b, row []byte) []byte {
+	for _, bytes := range s.Fields {
+		var field [word]byte
+		row = row[copy(field[:bytes], row):]
+		b = binary.AppendUvarint(b, binary.LittleEndian.Uint64(field[:]))
+	}
+	return b
+}
+
+// parseRow undoes appendRow.
+func (s *ColumnSpec) parseRow(row, b []byte) []byte {
+	for _, bytes := range s.Fields {
+		value, size := binary.Uvarint(b)
+		row, b = binary.LittleEndian.AppendUint64(row, value)[:len(row)+bytes], b[max(size, 0):]
+	}
+	return row
 }

@@ -8,16 +8,19 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
-// packedRows returns rows whose fields are each absent, constant, sparse, close together or random.
+// packedRows returns rows whose fields are each absent, constant, sparse, close together or random, and some of which have outliers.
 func packedRows(rng *rand.Rand, spec ColumnSpec, n int) []byte {
 	rows, at := make([]byte, n*spec.Row), 0
 	for _, size := range spec.Fields {
-		base, spread, zeros := randomBytes(rng, size), rng.IntN(size+1), rng.IntN(5)
+		base, spread, zeros, outliers := randomBytes(rng, size), rng.IntN(size+1), rng.IntN(5), rng.IntN(3) == 0
 		for row := range n {
 			field := rows[row*spec.Row+at:][:size]
 			if rng.IntN(4) >= zeros {
 				copy(field, base)
 				copy(field, randomBytes(rng, spread))
+			}
+			if outliers && rng.IntN(20) == 0 {
+				copy(field, randomBytes(rng, size))
 			}
 		}
 		at += size
@@ -26,8 +29,15 @@ func packedRows(rng *rand.Rand, spec ColumnSpec, n int) []byte {
 }
 
 func TestPackedRowsReadBackAsTheirShapeChanges(t *testing.T) {
-	spec := ColumnSpec{Name: "rows", Row: 25, Fields: []int{7, 1, 4, 7, 2, 3, 1}}
-	rng, fs := rand.New(rand.NewPCG(1, 2)), disktest.New()
+	forSeeds(t, 4, func(t *testing.T, rng *rand.Rand) {
+		for _, stride := range []int{0, 2} {
+			checkPackedRows(t, rng, ColumnSpec{Name: "rows", Row: 25, Fields: []int{7, 1, 4, 7, 2, 3, 1}, Stride: stride})
+		}
+	})
+}
+
+func checkPackedRows(t *testing.T, rng *rand.Rand, spec ColumnSpec) {
+	fs := disktest.New()
 	var want []byte
 	for range 30 {
 		db, err := open(fs, testDir, nil, []ColumnSpec{spec}, tinyGeometry)
@@ -47,36 +57,46 @@ func TestPackedRowsReadBackAsTheirShapeChanges(t *testing.T) {
 			}
 		}
 		must(t, db.Check(t.Context()))
-		if db.DiskBytes() > max(int64(len(want)), 8*pageSize) {
-			t.Errorf("%d bytes take %d", len(want), db.DiskBytes())
+		if sizes, err := Sizes(fs, testDir); err != nil || sizes["rows"] > max(int64(len(want)), 8*pageSize) {
+			t.Errorf("%d bytes take %d (%v)", len(want), sizes["rows"], err)
 		}
 		must(t, db.Close())
 	}
 }
 
 func FuzzUnpack(f *testing.F) {
-	spec := ColumnSpec{Row: 12, Fields: []int{7, 1, 4}}
-	rows := packedRows(rand.New(rand.NewPCG(3, 4)), spec, 61)
-	f.Add(packing(spec.Fields).pack(nil, rows[:60*spec.Row], spec.Row), uint8(60))
-	f.Fuzz(func(t *testing.T, content []byte, rows uint8) {
-		page, n := make([]byte, pageContent), int(rows%mostPageRows)+1
+	spec := &ColumnSpec{Row: 12, Fields: []int{7, 1, 4}, Stride: 2}
+	rows, page := packedRows(rand.New(rand.NewPCG(3, 4)), *spec, 61), make([]byte, pageContent)
+	new(packer).pack(spec, page, rows[:60*spec.Row], 0)
+	f.Add(page, int16(7))
+	f.Fuzz(func(t *testing.T, content []byte, skip int16) {
+		page := make([]byte, pageContent)
 		copy(page, content)
-		onlyCorrupt(t, packing(spec.Fields).unpack(make([]byte, n*spec.Row), page, spec.Row, 0, n))
+		_, err := spec.unpack(make([]byte, mostPageRows*spec.Row), page, int(skip))
+		onlyCorrupt(t, err)
+		if row := spec.parseRow(nil, content); len(row) != spec.Row {
+			t.Errorf("a carried row has %d bytes", len(row))
+		}
 	})
 }
 
 func BenchmarkPacking(b *testing.B) {
-	const n = 56
-	spec := ColumnSpec{Row: 52, Fields: []int{2, 2, 3, 7, 7, 7, 7, 7, 4, 4, 2}}
-	rows, page := packedRows(rand.New(rand.NewPCG(5, 6)), spec, n+1), make([]byte, 4*pageSize)
+	spec := &ColumnSpec{Row: 52, Fields: []int{2, 2, 3, 7, 7, 7, 7, 7, 4, 4, 2}}
+	rows, page, p := packedRows(rand.New(rand.NewPCG(5, 6)), *spec, 57)[:56*spec.Row], make([]byte, pageContent), new(packer)
+	n := p.pack(spec, page, rows, 0)
 	b.Run("pack a page", func(b *testing.B) {
 		for b.Loop() {
-			packing(spec.Fields).pack(page[:0], rows[:n*spec.Row], spec.Row)
+			p.pack(spec, page, rows, 0)
 		}
 	})
 	b.Run("unpack a row", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			_ = packing(spec.Fields).unpack(rows[:spec.Row], page, spec.Row, i%n, n)
+			_, _ = spec.unpack(rows[:spec.Row], page, i%n)
+		}
+	})
+	b.Run("unpack a page", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = spec.unpack(rows, page, 0)
 		}
 	})
 }

@@ -46,7 +46,7 @@ func openRun(f *file, record runRecord) (*run, error) {
 		r.parts = append(r.parts, part{})
 		p := &r.parts[len(r.parts)-1]
 		var blockBytes int64
-		err := parseSizes(sizes, f.size, &p.start, &blockBytes, &p.fencesAt.Size, &p.filterAt.Size)
+		err := parseSizes(sizes, f.size(), &p.start, &blockBytes, &p.fencesAt.Size, &p.filterAt.Size)
 		p.fencesAt.Offset = p.start + blockBytes
 		p.filterAt.Offset = p.fencesAt.Offset + p.fencesAt.Size
 		return err

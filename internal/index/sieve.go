@@ -60,7 +60,7 @@ func (db *DB) Repack(ctx context.Context) error {
 			plans = append(plans, &merge{table: table, runs: t.runs[i : i+1]})
 		}
 	}
-	plans = slices.DeleteFunc(plans, func(m *merge) bool { f := m.runs[0].file; return used[f] >= f.size/2 })
+	plans = slices.DeleteFunc(plans, func(m *merge) bool { f := m.runs[0].file; return used[f] >= f.size()/2 })
 	db.mu.Unlock()
 	return db.mergeEach(ctx, plans)
 }

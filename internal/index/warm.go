@@ -19,8 +19,8 @@ func (s *Snapshot) Warm(ctx context.Context, share float64) {
 		from := c.length - uint64(math.Ceil(share*float64(c.length-c.first)))
 		for j, end := len(files)-1, c.kept; j >= 0 && end > from; j-- {
 			if f := files[j]; f.start < end {
-				first, _ := f.pageAt(max(from, f.start))
-				last, _ := f.pageAt(end)
+				first := f.pageAt(max(from, f.start))
+				last := f.pageAt(end)
 				read(f.file, first.Offset, last.Offset)
 				end = f.start
 			}

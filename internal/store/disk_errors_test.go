@@ -42,8 +42,9 @@ func TestAParentFreesItsChildrenThoughTheRestOfItsBatchFindsNoRoom(t *testing.T)
 	})
 }
 
-// A bad sector, or a flipped bit on a file system with checksums, reads as EIO.
-func TestAnUnreadableIndexIsRebuilt(t *testing.T) {
+// A bad sector, or a flipped bit on a file system with checksums, reads as EIO. A run loses its parity with it.
+// A small column's is in the manifest, and the manifest is in memory.
+func TestAnUnreadableIndexIsMendedOrRebuilt(t *testing.T) {
 	for _, name := range []string{".run", ".column", "manifest"} {
 		w, fs := newWorld(t, 1, 5), disktest.New()
 		s, claims := w.open(fs), w.grow(200)
@@ -51,6 +52,11 @@ func TestAnUnreadableIndexIsRebuilt(t *testing.T) {
 		must(t, s.Close())
 		s = w.open(fs)
 		failing(fs, disktest.Read, name, syscall.EIO)
+		if name != ".run" {
+			must(t, s.scrubPass(t.Context(), 0))
+			w.check(s, claims)
+			continue
+		}
 		w.equal("the scrubber on "+name, errors.Is(s.scrubPass(t.Context(), 0), ErrFailed), true)
 		must(t, s.Close())
 		w.equal("the index's files", len(fs.Files("data/"+indexDir)), 0)

@@ -42,6 +42,7 @@ func Open(o Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.db.OnMend(func(problem string) { s.options.Log.Warn("mended the index", "problem", problem) })
 	s.openArrivals()
 	s.stranded.known = s.Waiting() == 0
 	s.health.recallCrowded()

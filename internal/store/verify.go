@@ -50,6 +50,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64), o
 	if err != nil {
 		return a.Report, err
 	}
+	s.db.OnMend(func(problem string) { a.problem(nil, problem) })
 	for _, check := range append(others, (*Store).logLoss) {
 		if problem := check(s); problem != nil {
 			a.problem(nil, problem.Error())
