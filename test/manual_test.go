@@ -132,15 +132,16 @@ func TestTheLogAndTheRecordFilesAreLaidOutAsWritten(t *testing.T) {
 	must(t, err)
 	log, err := os.ReadFile(segments[0])
 	must(t, err)
-	header := []byte("echomem log\n\x01\x00\x00\x00")
+	header := []byte("echomem log\n\x03\x00\x00\x00")
 	same(t, "the header", log[:20], little.AppendUint32(header, crc32.Checksum(header, castagnoli)))
-	offset := uint32(20)
+	rest, position := log[20:], uint64(number)<<28+20
 	for _, block := range blocks {
-		record := log[offset:][:76+little.Uint32(log[offset+4:])]
-		same(t, "a checksum", little.Uint32(record), crc32.Update(number<<28+offset, castagnoli, record[4:]))
-		same(t, "a signature", record[12:76], block.Signature)
-		same(t, "a payload", record[76:], block.Payload)
-		offset += uint32(len(record))
+		entry := rest[:20+little.Uint32(rest[16:])/2]
+		same(t, "a checksum", little.Uint32(entry), crc32.Checksum(entry[4:], castagnoli))
+		same(t, "a position", little.Uint64(entry[4:]), position)
+		same(t, "a signature", entry[20:84], block.Signature)
+		same(t, "a payload", entry[84:], block.Payload)
+		rest, position = rest[len(entry):], position+76+uint64(len(block.Payload))
 	}
 
 	file, err := os.ReadFile(filepath.Join(l.NodeDir(0), "records", "bundled"))

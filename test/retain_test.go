@@ -167,7 +167,7 @@ func damageLogs(t *testing.T, binary func(testing.TB) string) {
 		time.Sleep(12 * time.Second)
 		l.Kill(node)
 		l.Copy(node)()
-		files, err := filepath.Glob(filepath.Join(l.DataDir(node), "log", "*"))
+		files, err := filepath.Glob(filepath.Join(l.DataDir(node), "log", "*.log"))
 		must(t, errors.Join(err, os.Truncate(files[1], 0), os.Truncate(filepath.Join(l.DataDir(node), "log", "dropped"), 0)))
 		l.Start(node)
 		l.AwaitReady(node)

@@ -7,10 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -34,12 +36,26 @@ func writeText(t *testing.T, l *Log, segments int) (all []Record) {
 	return all
 }
 
-func compressAll(t *testing.T, l *Log) {
-	for found := true; found; {
-		var err error
-		found, err = l.Compress(t.Context())
+// compressed opens a copy of a log whose finished files have been compressed, as older releases did it.
+func compressed(t *testing.T, fs *disktest.FS) (*disktest.FS, *Log) {
+	fs = fs.Crash(nil)
+	all := open(t, fs).segments()
+	encoder, err := zstd.NewWriter(nil, zstd.WithWindowSize(frameBytes))
+	must(t, err)
+	for _, s := range all[:len(all)-1] {
+		plain, err := disk.ReadFile(fs, "log/"+s.name)
 		must(t, err)
+		c, b := compressedFile{plainSize: int64(len(plain))}, make([]byte, tableOverhead+4*framesOf(int64(len(plain))))
+		for piece := range slices.Chunk(plain, frameBytes) {
+			c.starts = append(c.starts, uint32(len(b)))
+			b = encoder.EncodeAll(piece, b)
+		}
+		c.starts = append(c.starts, uint32(len(b)))
+		must(t, errors.Join(fs.Remove("log/"+s.name), disk.WriteAtomic(fs, "log/"+s.name+compressedSuffix, b)))
+		c.File, err = fs.OpenFile("log/"+s.name+compressedSuffix, false)
+		must(t, errors.Join(err, c.writeTables(), c.Sync()))
 	}
+	return fs, open(t, fs)
 }
 
 func wantRecords(t *testing.T, l *Log, want []Record) {
@@ -47,7 +63,7 @@ func wantRecords(t *testing.T, l *Log, want []Record) {
 	var positions []Position
 	reader := l.Reader()
 	for _, r := range slices.Backward(want) {
-		if got, err := reader.Read(r.Position); err != nil || !bytes.Equal(got.Payload, r.Payload) {
+		if got, err := reader.Read(r.Position); err != nil || !bytes.Equal(got.Payload, r.Payload) || got.Stamp != r.Stamp || got.Signature != r.Signature {
 			t.Fatalf("%v: %v", r.Position, err)
 		}
 	}
@@ -73,100 +89,43 @@ func dropMost(t *testing.T, l *Log, records []Record) (kept []Record) {
 	return kept
 }
 
-func TestACompressedLogIsSmallerAndCanBeReadAndThinnedThroughout(t *testing.T) {
-	fs := disktest.New()
-	l := open(t, fs)
-	records := writeText(t, l, 3)
-	for range 3 {
-		var plain int64
-		for _, file := range l.Files() {
-			plain += file.Bytes
+func TestACompressedLogCanBeReadThinnedAndPacked(t *testing.T) {
+	for _, packs := range []bool{false, true} {
+		fs := disktest.New()
+		l := open(t, fs)
+		records := dropMost(t, l, writeText(t, l, 1))
+		records = append(records, writeText(t, l, 3)...)
+		fs, l = compressed(t, fs)
+		wantRecords(t, l, records)
+		if packs {
+			l.StartPacking()
+			packAll(t, l)
+			wantRecords(t, l, records)
+		} else {
+			records = dropMost(t, l, records)
 		}
-		var reading sync.WaitGroup
-		reading.Go(func() {
-			for _, r := range records {
-				if _, err := l.Reader().Read(r.Position); err != nil {
-					t.Error(err)
-				}
-			}
-		})
-		compressAll(t, l)
-		reading.Wait()
-		if l.Bytes() > plain/2 {
-			t.Fatalf("%d bytes of %d are left", l.Bytes(), plain)
-		}
-		wantRecords(t, l, records)
-		fs = fs.Crash(nil)
-		l = open(t, fs)
-		wantRecords(t, l, records)
-		records = dropMost(t, l, records)
-		wantRecords(t, l, records)
-	}
-}
-
-func TestACrashAnywhereInCompressingLosesNothing(t *testing.T) {
-	fs := disktest.New()
-	l := open(t, fs)
-	records := dropMost(t, l, writeText(t, l, 1))
-	records = append(records, writeText(t, l, len(l.segments()))...)
-	var crashes []*disktest.FS
-	rng := rand.New(rand.NewPCG(3, 4))
-	fs.SetHook(func(op disktest.Op) error {
-		if op.Mutates() {
-			crashes = append(crashes, fs.Crash(rng))
-		}
-		return nil
-	})
-	compressAll(t, l)
-	for _, crashed := range crashes {
-		l := open(t, crashed)
-		wantRecords(t, l, records)
-		if files := crashed.Files("log"); len(files) != len(l.segments())+1 {
-			t.Fatalf("%v are left", files)
+		wantRecords(t, open(t, fs.Crash(nil)), records)
+		if files := fs.Files("log"); strings.Contains(fmt.Sprint(files), compressedSuffix) {
+			t.Errorf("%v are left", files)
 		}
 	}
 }
 
-// The disk has room for neither the survivors of one file, nor those of all once they are plain.
+// The disk has no room for the survivors of one file.
 func TestAFullDiskGetsRoomBackFromCompressedFilesWhereverItCrashes(t *testing.T) {
 	fs := disktest.New()
-	l := open(t, fs)
-	records := writeText(t, l, 2)
-	compressAll(t, l)
-	for _, room := range []int64{400 << 10, 300 << 10} { // the second time they are kept files
-		before, serial := fs.Used(), l.Serial()
-		fs.SetCapacity(before + room)
-		var crashes []*disktest.FS
-		rng := rand.New(rand.NewPCG(7, 8))
-		fs.SetHook(func(op disktest.Op) error {
-			if op.Mutates() && l.Serial() != serial {
-				crashes = append(crashes, fs.Crash(rng))
-			}
-			return nil
-		})
-		records = dropMost(t, l, records)
-		fs.SetHook(nil)
-		if fs.Used() > before/2 {
-			t.Fatalf("%d bytes of %d are left", fs.Used(), before)
-		}
-		wantRecords(t, l, records)
-		for _, crashed := range crashes {
-			if again := open(t, crashed); again.Serial() != serial {
-				must(t, again.MendHeaders(func(string, Position) {}))
-				must(t, again.Reclaim(t.Context(), trusted))
-				if found := scan(t, open(t, crashed.Crash(nil))); !slices.EqualFunc(found, records, func(p Position, r Record) bool { return p == r.Position }) {
-					t.Fatalf("a crash leaves %d records of %d", len(found), len(records))
-				}
-			}
-		}
-	}
+	records := writeText(t, open(t, fs), 2)
+	fs, l := compressed(t, fs)
+	l.StartPacking()
+	must(t, l.renew(t.Context(), l.segments()[0], nil))
+	thinOnAFullDisk(t, fs, l, records, 400<<10, 100<<10) // the second time they are packed files
 }
 
 func TestAFlippedBitInACompressedFileCostsAFrameAtMost(t *testing.T) {
 	sound := disktest.New()
 	l := open(t, sound)
 	records := writeText(t, l, 1)
-	compressAll(t, l)
+	sound, l = compressed(t, sound)
 	file, rng := l.segments()[0].compressed, rand.New(rand.NewPCG(5, 6))
 	table := int64(file.starts[0])
 	for i := range 60 {

@@ -2,7 +2,6 @@ package blocklog
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -15,7 +14,8 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// A compressed file stands for a segment or a kept file, whose name it has with compressedSuffix. Numbers are little-endian.
+// Only older releases made compressed files.
+// Each stands for a segment or a kept file, whose name it has with compressedSuffix. Numbers are little-endian.
 //
 //	table | frames | table
 //	table: its length u32 | header, as a segment's | plain size u64 | each frame's length u32 | CRC-32C of all that | its length u32
@@ -28,13 +28,8 @@ const (
 	tableOverhead    = 4 + segmentHeaderSize + 8 + 4 + 4
 )
 
-// Neither constructor can fail with these options.
+// The constructor cannot fail with these options.
 var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(frameBytes), zstd.WithEncoderCRC(false)) // each record has a checksum
-		return e
-	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*frameBytes))
 		return d
@@ -165,67 +160,4 @@ func (c *compressedFile) readFrame(room *frameRoom, i int64) error {
 	}
 	room.plain = room.plain[:size]
 	return nil
-}
-
-// compressor fills an empty file with what is written to it.
-type compressor struct {
-	file compressedFile
-	// frames is how many the table has room for.
-	frames int
-	frameRoom
-}
-
-// newCompressor takes a bound on the plain size.
-func newCompressor(empty disk.File, most int64) *compressor {
-	frames := framesOf(most)
-	return &compressor{file: compressedFile{File: empty, starts: []uint32{uint32(tableOverhead + 4*frames)}}, frames: frames}
-}
-
-func (w *compressor) Write(p []byte) (n int, err error) {
-	for n < len(p) && err == nil {
-		more := p[n:min(len(p), n+frameBytes-len(w.plain))]
-		if w.plain, n = append(w.plain, more...), n+len(more); len(w.plain) == frameBytes {
-			err = w.endFrame()
-		}
-	}
-	return n, err
-}
-
-func (w *compressor) endFrame() error {
-	c := &w.file
-	if len(c.starts) > w.frames {
-		return io.ErrShortBuffer
-	}
-	start := c.starts[len(c.starts)-1]
-	w.stored = encoder().EncodeAll(w.plain, w.stored[:0])
-	c.starts, c.plainSize, w.plain = append(c.starts, start+uint32(len(w.stored))), c.plainSize+int64(len(w.plain)), w.plain[:0]
-	_, err := c.WriteAt(w.stored, int64(start))
-	return err
-}
-
-// close returns the file, which has yet to be flushed.
-func (w *compressor) close() (*compressedFile, error) {
-	if len(w.plain) > 0 {
-		if err := w.endFrame(); err != nil {
-			return nil, err
-		}
-	}
-	c := w.file
-	c.finish(c.starts, w.frames)
-	return &c, c.writeTables()
-}
-
-// compress fills an empty file with the first bytes of a plain one, and flushes it.
-func compress(ctx context.Context, empty disk.File, plain io.ReaderAt, size int64) (*compressedFile, error) {
-	w, room := newCompressor(empty, size), make([]byte, frameBytes)
-	for offset := int64(0); offset < size; offset += frameBytes {
-		piece := room[:min(frameBytes, size-offset)]
-		if _, err := plain.ReadAt(piece, offset); err != nil || ctx.Err() != nil {
-			return nil, errors.Join(err, ctx.Err())
-		} else if _, err := w.Write(piece); err != nil {
-			return nil, err
-		}
-	}
-	c, err := w.close()
-	return c, errors.Join(err, empty.Sync())
 }

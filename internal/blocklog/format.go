@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/pack"
 )
 
 // A segment is a header and then records; numbers are little-endian.
@@ -31,10 +32,19 @@ const (
 // ErrDamaged means that a record fails its checksum, or is not there.
 var ErrDamaged = errors.New("damaged record")
 
+// DamageError is ErrDamaged from a read. No record in its Span can be read. In a packed file that is all which the damage has taken there.
+type DamageError struct {
+	Dir string
+	Span
+}
+
+func (e *DamageError) Error() string { return fmt.Sprintf("%v: %s: %v", ErrDamaged, e.Dir, e.From) }
+func (e *DamageError) Unwrap() error { return ErrDamaged }
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Position is a segment's number and an offset in it. Later records have higher
-// positions, and none has position 0.
+// Position is a segment's number and an offset in it, or the offset that there would be if nothing were packed.
+// A record keeps its position for good. Later records have higher ones, and none has 0.
 type Position uint64
 
 const offsetBits = 28
@@ -56,14 +66,21 @@ func (p Position) String() string {
 // Record is a block in the log.
 type Record struct {
 	Position Position
-	// Stamp is random. Two logs with the same stamp on their Nth record share
+	// Stamp is the position plus a salt, which is random for each Open. Two logs with the same stamp on their Nth record share
 	// their history up to it; a restored or refilled log does not.
 	Stamp uint32
 	claim.Block
+	// Code, if set, is the block in packed form.
+	Code *pack.Code
 }
 
-// Size returns the bytes that the record takes.
-func (r *Record) Size() int { return recordHeaderSize + len(r.Payload) }
+// Size returns the positions that the record takes, which are its bytes in a segment.
+func (r *Record) Size() int {
+	if r.Payload == nil && r.Code != nil {
+		return recordHeaderSize + r.Code.PayloadSize()
+	}
+	return recordHeaderSize + len(r.Payload)
+}
 
 // End returns the position after the record.
 func (r *Record) End() Position { return r.Position + Position(r.Size()) }
@@ -112,5 +129,5 @@ func parseRecord(b []byte, at Position) (r Record, ok bool) {
 		return Record{}, false
 	}
 	block := claim.Block{Payload: b[recordHeaderSize:size:size], Signature: sig.Signature(b[12:])}
-	return Record{at, binary.LittleEndian.Uint32(b[8:]), block}, true
+	return Record{at, binary.LittleEndian.Uint32(b[8:]), block, nil}, true
 }

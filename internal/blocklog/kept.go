@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"sort"
 	"sync"
+
+	"tallowreach.example/echomem/internal/disk"
 )
 
 // A kept file holds what is left of a range of positions, which is its name.
@@ -26,6 +28,7 @@ const (
 	fenceSize    = 16
 	trailerSize  = 8
 	keptBlock    = 8 << 10
+	keptSuffix   = ".kept"
 	keptTemp     = "kept.tmp"
 )
 
@@ -34,11 +37,13 @@ type fence struct {
 	offset   int64
 }
 
-func keptName(r Span) string { return fmt.Sprintf("%016x-%016x.kept", uint64(r.From), uint64(r.To)) }
+func rangeName(r Span, suffix string) string {
+	return fmt.Sprintf("%016x-%016x%s", uint64(r.From), uint64(r.To), suffix)
+}
 
-func parseKeptName(name string) (r Span, ok bool) {
-	_, err := fmt.Sscanf(name, "%x-%x.kept", &r.From, &r.To)
-	return r, err == nil && keptName(r) == name
+func parseRangeName(name, suffix string) (r Span, ok bool) {
+	_, err := fmt.Sscanf(name, "%x-%x", &r.From, &r.To)
+	return r, err == nil && rangeName(r, suffix) == name
 }
 
 // loadFences reads the fences or, if they are damaged, finds them again.
@@ -103,16 +108,23 @@ func findEntry(block []byte, at Position) (Record, bool) {
 	}
 }
 
+// openTemporary returns the empty file in which the next replacement is made.
+func (l *Log) openTemporary() (disk.File, error) {
+	file, err := l.fs.OpenFile(filepath.Join(l.dir, keptTemp), true)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.Truncate(0)
+}
+
 var keptWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 
 // writeKept makes the kept file of a range under a temporary name, from the records that
-// fill gives it in order. It returns nil, and makes no file, if there are none. Unless compressUpTo is 0, it
-// compresses the file, whose plain size that must bound.
-func (l *Log) writeKept(r Span, compressUpTo int64, fill func(add func(Record) error) error) (_ *segment, err error) {
+// fill gives it in order. It returns nil, and makes no file, if there are none.
+func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *segment, err error) {
 	temporary := filepath.Join(l.dir, keptTemp)
-	s, offset := &segment{Span: r, name: keptName(r), kept: true}, int64(segmentHeaderSize)
+	s, offset := &segment{Span: r, name: rangeName(r, keptSuffix), kept: true}, int64(segmentHeaderSize)
 	var out *bufio.Writer
-	var frames *compressor
 	defer func() {
 		if out != nil {
 			out.Reset(nil)
@@ -124,18 +136,11 @@ func (l *Log) writeKept(r Span, compressUpTo int64, fill func(add func(Record) e
 	}()
 	err = fill(func(r Record) (err error) {
 		if out == nil {
-			if s.file, err = l.fs.OpenFile(temporary, true); err != nil {
-				return err
-			}
-			if err := s.file.Truncate(0); err != nil {
+			if s.file, err = l.openTemporary(); err != nil {
 				return err
 			}
 			out = keptWriters.Get().(*bufio.Writer)
 			out.Reset(io.NewOffsetWriter(s.file, 0))
-			if compressUpTo > 0 {
-				frames = newCompressor(s.file, compressUpTo)
-				out.Reset(frames)
-			}
 			_, _ = out.Write(segmentHeader()) // an error sticks
 		}
 		s.addFence(r.Position, offset, false)
@@ -156,11 +161,6 @@ func (l *Log) writeKept(r Span, compressUpTo int64, fill func(add func(Record) e
 	s.size.Store(offset + int64(len(b)))
 	if err := out.Flush(); err != nil {
 		return nil, err
-	} else if frames != nil {
-		if s.compressed, err = frames.close(); err != nil {
-			return nil, err
-		}
-		s.name, s.file = s.name+compressedSuffix, s.compressed
 	}
 	if err := s.file.Sync(); err != nil {
 		return nil, err

@@ -4,7 +4,9 @@
 // next is made. Damage costs only the records that it touches.
 //
 // Records can be dropped. The survivors of a segment then move to a kept file,
-// and keep their positions. A finished file of either kind can be compressed.
+// and keep their positions. Older releases could compress a finished file of either kind.
+//
+// After StartPacking, every new file is a packed one, whose records may be in frames of package pack.
 package blocklog
 
 import (
@@ -18,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pack"
 )
 
 const (
@@ -27,6 +30,8 @@ const (
 	leastSegmentSize     = 4 << 20
 	leastExpiringSegment = 256 << 10
 	segmentShare         = 32
+	// largestPackedFile bounds what Open must read of a tail, which has no trailer.
+	largestPackedFile = 64 << 20
 	// maxAppend is the most bytes of records that one Append takes.
 	maxAppend = 32 << 20
 )
@@ -46,13 +51,14 @@ func (e *syncError) Error() string {
 }
 func (e *syncError) Unwrap() error { return ErrSync }
 
-// Log is an open log. It is safe for concurrent use, and reads take no lock.
+// Log is an open log. It is safe for concurrent use, and reads wait for no write.
 type Log struct {
 	fs          disk.FS
 	dir         string
 	segmentSize int64
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
 	bytes       atomic.Int64
+	plainBytes  atomic.Int64
 	durable     atomic.Uint64 // the position up to which the log is flushed
 	onRemove    func()
 
@@ -60,14 +66,24 @@ type Log struct {
 	dropped  atomic.Pointer[dropped]
 	proposed *dropped
 
-	rewriting sync.Mutex // held for a Reclaim or a Compress; guards unsettled
+	rewriting sync.Mutex // held for a Reclaim or a Pack; guards unsettled
 	unsettled bool
+
+	packing      atomic.Bool
+	dictionaries *dictionaries
+	current      atomic.Pointer[pack.Dictionary] // to pack with
+	// When current was last chosen the log had renewedAt bytes. So many plain ones have been packed here since, and appended.
+	renewedAt, packedSince, grownSince atomic.Int64
+	asked                              atomic.Bool // for current, since then
 
 	mu         sync.Mutex // held for an Append; guards the next few
 	sealed     bool       // the next record starts a new segment
 	torn       bool       // a failed write may have left bytes beyond the end
 	lastNumber uint32
+	salt       uint32
 	buffer     []byte
+	codes      []pack.Code
+	spare      entry
 
 	tailMu sync.Mutex // guards tail and end, for Sync
 	tail   *segment
@@ -78,7 +94,7 @@ type Log struct {
 	syncErr error
 }
 
-// segment is one file of the log: a numbered one, or a kept one.
+// segment is one file of the log: a numbered one, a kept one or a packed one.
 type segment struct {
 	Span // the positions that it stands for
 	name string
@@ -91,7 +107,11 @@ type segment struct {
 	// compressed, if set, is file. Size and offsets are still those of the plain one.
 	compressed *compressedFile
 
-	kept       bool
+	packed *packedFile
+	// unpackable is set, under rewriting, once Pack has failed on it.
+	unpackable bool
+
+	kept       bool // or packed
 	fences     []fence
 	entriesEnd int64
 }
@@ -111,16 +131,13 @@ func (l *Log) segments() []*segment { return *l.list.Load() }
 
 // setSegments needs mu, unless the log is still being opened.
 func (l *Log) setSegments(all []*segment) {
-	var bytes int64
+	var bytes, plain int64
 	for _, s := range all {
-		if s.compressed != nil {
-			bytes += s.compressed.storedSize
-		} else {
-			bytes += s.size.Load()
-		}
+		bytes, plain = bytes+s.storedSize(), plain+s.plainSize()
 	}
 	l.list.Store(&all)
 	l.bytes.Store(bytes)
+	l.plainBytes.Store(plain)
 }
 
 func (l *Log) targetSize() int64 {
@@ -128,13 +145,40 @@ func (l *Log) targetSize() int64 {
 	if len(l.Note()) > 0 {
 		least = leastExpiringSegment
 	}
-	return min(max(l.Bytes()/segmentShare, least), l.segmentSize)
+	size := min(max(l.Bytes()/segmentShare, least), l.segmentSize)
+	if l.packing.Load() {
+		return min(size, largestPackedFile)
+	}
+	return size
+}
+
+func (s *segment) storedSize() int64 {
+	if s.compressed != nil {
+		return s.compressed.storedSize
+	}
+	return s.size.Load()
+}
+
+// plainSize returns about the Size of all the file's records.
+func (s *segment) plainSize() int64 {
+	if s.packed != nil {
+		return s.packed.now().Plain
+	}
+	return s.size.Load()
+}
+
+// end returns the position after the last record of a file that can be the tail.
+func (s *segment) end() Position {
+	if s.packed != nil {
+		return s.packed.now().End
+	}
+	return s.From + Position(s.size.Load())
 }
 
 func (l *Log) setTail(s *segment) {
 	l.tailMu.Lock()
 	defer l.tailMu.Unlock()
-	l.tail, l.end = s, s.From+Position(s.size.Load())
+	l.tail, l.end = s, s.end()
 }
 
 func (l *Log) tailAndEnd() (*segment, Position) {
@@ -146,49 +190,83 @@ func (l *Log) tailAndEnd() (*segment, Position) {
 // Append writes the records' blocks, and sets their positions and stamps. They
 // then survive the process, but a power cut only after Sync. After an error the
 // log is as it was, though a crash may yet bring some of the records back.
-func (l *Log) Append(records []Record) error {
-	for i := range records {
-		records[i].Stamp = rand.Uint32()
-	}
-	return l.AppendStamped(records)
-}
+//
+// A log that packs stores a record's Code, if it has one, in place of its payload.
+func (l *Log) Append(records []Record) error { return l.append(records, true) }
 
 // AppendStamped is Append with the stamps that the records have.
-func (l *Log) AppendStamped(records []Record) error {
+func (l *Log) AppendStamped(records []Record) error { return l.append(records, false) }
+
+func (l *Log) append(records []Record, stamp bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err := l.cutTorn(); err != nil {
 		return err
 	}
-	if l.tail == nil || l.sealed || l.tail.size.Load() >= l.targetSize() {
+	if l.tailIsDone() {
 		if err := l.roll(); err != nil {
 			return err
 		}
 	}
-	s, b := l.tail, l.buffer[:0]
-	size := s.size.Load()
-	if size == 0 {
-		b = append(b, segmentHeader()...)
-	}
+	s, size := l.tail, l.tail.size.Load()
+	at := max(l.end, s.From+Position(segmentHeaderSize))
 	for i := range records {
 		r := &records[i]
-		r.Position = s.From + Position(size) + Position(len(b))
-		b = appendRecord(b, r)
+		r.Position, at = at, at+Position(r.Size())
+		if stamp {
+			r.Stamp = l.salt + uint32(r.Position)
+		}
 	}
-	if len(b) > maxAppend {
-		return fmt.Errorf("append of %d bytes; the limit is %d", len(b), maxAppend)
+	if at-l.end > maxAppend {
+		return fmt.Errorf("append of %d bytes; the limit is %d", int64(at-l.end), maxAppend)
+	}
+	b := l.buffer[:0]
+	if size == 0 {
+		b = append(b, header(s.version())...)
+	}
+	start := len(b)
+	b, err := l.encode(b, records)
+	if err != nil {
+		return err
 	}
 	if cap(b) <= 1<<20 {
 		l.buffer = b
 	}
 	if _, err := s.file.WriteAt(b, size); err != nil {
-		l.torn = true
+		l.torn, l.salt = true, rand.Uint32() // others will get these positions
 		return errors.Join(err, l.cutTorn())
+	}
+	if s.packed != nil {
+		s.packed.noteAll(&l.spare, b[start:], size+int64(start))
 	}
 	s.size.Add(int64(len(b)))
 	l.bytes.Add(int64(len(b)))
+	l.plainBytes.Add(int64(at - l.end))
+	l.grownSince.Add(int64(at - l.end))
 	l.setTail(s)
 	return nil
+}
+
+func (l *Log) tailIsDone() bool {
+	return l.tail == nil || l.sealed || l.tail.size.Load() >= l.targetSize() || l.end.offset() >= DefaultSegmentSize ||
+		l.packing.Load() && l.tail.packed == nil
+}
+
+// encode appends records as the tail holds them.
+func (l *Log) encode(b []byte, records []Record) ([]byte, error) {
+	if l.tail.packed == nil {
+		for i := range records {
+			b = appendRecord(b, &records[i])
+		}
+		return b, nil
+	}
+	l.codes = codesOf(l.codes, records)
+	defer clear(l.codes)
+	fresh, err := l.saveDictionaries(l.codes)
+	if fresh != nil && fresh.NewerThan(l.current.Load()) {
+		l.useDictionary(fresh)
+	}
+	return appendEntries(b, records, l.codes), err
 }
 
 func (l *Log) cutTorn() error {
@@ -204,7 +282,13 @@ func (l *Log) roll() (err error) {
 	if err := l.Sync(); err != nil {
 		return err
 	}
+	if err := l.finishTail(); err != nil {
+		return err
+	}
 	s := newSegment(l.lastNumber + 1)
+	if l.packing.Load() {
+		s.becomePacked()
+	}
 	if s.file, err = l.fs.OpenFile(l.path(s), true); err != nil {
 		return err
 	}
@@ -215,6 +299,24 @@ func (l *Log) roll() (err error) {
 	l.lastNumber, l.sealed = l.lastNumber+1, false
 	l.setTail(s)
 	return nil
+}
+
+// finishTail gives a packed tail, which has been flushed, its trailer.
+func (l *Log) finishTail() error {
+	s := l.tail
+	if s == nil || s.packed == nil || s.packed.finished {
+		return nil
+	}
+	l.sealed = true
+	if err := s.writeTrailer(); err != nil {
+		return err
+	}
+	l.syncMu.Lock()
+	defer l.syncMu.Unlock()
+	if err := s.file.Sync(); err != nil {
+		l.syncErr = &syncError{l.path(s), err}
+	}
+	return l.syncErr
 }
 
 // Sync returns once every record appended before the call is durable.
@@ -275,6 +377,9 @@ func (l *Log) Remove(files []Extent) error {
 	}
 	return l.fs.SyncDir(l.dir)
 }
+
+// PlainBytes returns about the Size of all the records in the files.
+func (l *Log) PlainBytes() int64 { return l.plainBytes.Load() }
 
 // Bytes returns the log's size on disk.
 func (l *Log) Bytes() int64 { return l.bytes.Load() }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pack"
 )
 
 // Open opens or makes the log in dir, with segments of up to a size. Call Recover before Append or Sync.
@@ -16,7 +18,8 @@ func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}, salt: rand.Uint32()}
+	l.dictionaries = &dictionaries{fs: fs, dir: dir, saved: map[pack.DictionaryID]bool{}}
 	l.setSegments(nil)
 	if err := errors.Join(l.loadDropped(), l.openSegments()); err != nil {
 		return nil, errors.Join(err, l.Close())
@@ -26,6 +29,8 @@ func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	if all := l.segments(); len(all) > 0 {
 		l.lastNumber = max(l.lastNumber, (all[len(all)-1].To - 1).segment())
 	}
+	l.packing.Store(slices.ContainsFunc(l.segments(), func(s *segment) bool { return s.packed != nil }))
+	l.resumeDictionary()
 	return l, nil
 }
 
@@ -38,7 +43,9 @@ func (l *Log) openSegments() error {
 	var found []*segment
 	for _, name := range names {
 		var number uint32
-		if r, ok := parseKeptName(strings.TrimSuffix(name, compressedSuffix)); ok {
+		if r, ok := parseRangeName(name, packedSuffix); ok {
+			found = append(found, newPackedSegment(r))
+		} else if r, ok := parseRangeName(strings.TrimSuffix(name, compressedSuffix), keptSuffix); ok {
 			found = append(found, &segment{Span: r, name: name, kept: true})
 		} else if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && segmentName(number) == strings.TrimSuffix(name, compressedSuffix) && number != 0 {
 			found = append(found, &segment{Span: newSegment(number).Span, name: name})
@@ -46,12 +53,12 @@ func (l *Log) openSegments() error {
 			_ = l.fs.Remove(filepath.Join(l.dir, name)) // it only takes room
 		}
 	}
-	// Of files that start together, a kept one comes first, then the wider, and then the compressed one, whose name is longer.
+	// Of files that start together, a kept or packed one comes first, then the wider, then the packed one, and then the compressed one, whose name is longer.
 	slices.SortFunc(found, func(a, b *segment) int {
 		return cmp.Or(cmp.Compare(a.From, b.From), -cmp.Compare(a.rank(), b.rank()), -cmp.Compare(len(a.name), len(b.name)))
 	})
-	if slices.ContainsFunc(found, func(s *segment) bool { return s.kept || s.namedCompressed() }) {
-		// A killed process may have left such a file whose name is not durable.
+	if len(found) > 1 || slices.ContainsFunc(found, func(s *segment) bool { return s.kept || s.namedCompressed() }) {
+		// A killed process may have left a file whose name is not durable.
 		if err := l.fs.SyncDir(l.dir); err != nil {
 			return err
 		}
@@ -87,8 +94,10 @@ func (l *Log) openSegments() error {
 func (s *segment) namedCompressed() bool { return strings.HasSuffix(s.name, compressedSuffix) }
 
 func (s *segment) rank() Position {
-	if s.kept {
-		return s.To
+	if s.packed != nil {
+		return 2*s.To + 1
+	} else if s.kept {
+		return 2 * s.To
 	}
 	return 0
 }
@@ -120,6 +129,13 @@ func (s *segment) truncate() error {
 	return s.file.Truncate(s.size.Load())
 }
 
+func (s *segment) version() uint32 {
+	if s.packed != nil {
+		return packedVersion
+	}
+	return version
+}
+
 func (s *segment) load() error {
 	if s.namedCompressed() {
 		return s.loadCompressed()
@@ -129,15 +145,38 @@ func (s *segment) load() error {
 	if err != nil || size < int64(segmentHeaderSize) {
 		return err
 	}
-	header := make([]byte, segmentHeaderSize)
-	if _, err := s.file.ReadAt(header, 0); err != nil {
+	found := make([]byte, segmentHeaderSize)
+	if _, err := s.file.ReadAt(found, 0); err != nil {
 		return err
 	}
-	s.badHeader = !slices.Equal(header, segmentHeader())
-	if err := checkVersion(header, version); err != nil || !s.kept {
+	if !s.kept && !slices.Equal(found, segmentHeader()) {
+		if err := s.tellKind(found); err != nil {
+			return err
+		}
+	}
+	s.badHeader = !slices.Equal(found, header(s.version()))
+	if err := checkVersion(found, s.version()); err != nil || !s.kept {
 		return err
+	} else if s.packed != nil {
+		return s.loadPacked()
 	}
 	return s.loadFences()
+}
+
+// tellKind finds whether a file with a segment's name is a packed one, by its header or else by its entries.
+func (s *segment) tellKind(found []byte) error {
+	if slices.Equal(found, header(packedVersion)) {
+		s.becomePacked()
+		return nil
+	}
+	var entries, records int64 // either may be a part of the other's text
+	err := errors.Join(
+		s.scanEntries(0, s.size.Load(), false, func(_ *entry, from, to int64) error { entries += to - from; return nil }),
+		s.scanFile(0, s.size.Load(), func(r Record, _ int64, _ bool) error { records += int64(r.Size()); return nil }))
+	if entries > records {
+		s.becomePacked()
+	}
+	return err
 }
 
 func (s *segment) loadCompressed() error {

@@ -2,7 +2,6 @@ package blocklog
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -17,12 +16,19 @@ const (
 // positions run on, so one Reader serves both a single look-up and a long run.
 // Payloads stay valid. A Reader is not safe for concurrent use.
 type Reader struct {
-	log *Log
-	// window is the bytes from position start on or, if it is a kept file's block, entries.
+	log    *Log
+	detail Detail
+	// window is the bytes from position start on or, if it is of a kept or packed file, entries.
 	start  Position
 	window []byte
 	kept   bool
 	reused *[]byte // the memory of every window, or nil to give each its own
+
+	// In a packed file the window is of some positions, and one of its entries is open.
+	fenced      Span
+	entry       entry
+	entryOffset int
+	room        []byte // for payloads
 }
 
 // Reader returns a new Reader.
@@ -31,7 +37,16 @@ func (l *Log) Reader() *Reader { return &Reader{log: l} }
 // ReusingReader returns a Reader that makes no garbage, and whose payloads are valid only until its next read.
 func (l *Log) ReusingReader() *Reader { return &Reader{log: l, reused: new([]byte)} }
 
-// Read returns the record at a position, or ErrDamaged.
+// With returns a new Reader like this one, which reads in another detail.
+func (r *Reader) With(detail Detail) *Reader {
+	other := &Reader{log: r.log, detail: detail}
+	if r.reused != nil {
+		other.reused = new([]byte)
+	}
+	return other
+}
+
+// Read returns the record at a position, or a *DamageError.
 func (r *Reader) Read(at Position) (Record, error) { return r.ReadSized(at, leastReadAhead) }
 
 // ReadSized is Read for a record that is likely to have a size.
@@ -46,7 +61,9 @@ func (r *Reader) ReadSized(at Position, size int) (Record, error) {
 }
 
 func (r *Reader) inWindow(at Position) (Record, bool) {
-	if r.kept {
+	if r.fenced.To != 0 {
+		return r.fromEntry(at)
+	} else if r.kept {
 		return findEntry(r.window, at)
 	}
 	if at < r.start || at >= r.start+Position(len(r.window)) {
@@ -59,7 +76,7 @@ func (r *Reader) inWindow(at Position) (Record, bool) {
 func (r *Reader) readAhead(at Position, bytes int) (Record, error) {
 	var tried *segment
 	var err error
-	// Reclaim may put another file in the place of the one that is being read.
+	// Reclaim or Pack may put another file in the place of the one that is being read.
 	for s := r.log.segmentAt(at); s != tried && s != nil; s, tried = r.log.segmentAt(at), s {
 		err = r.fill(s, at, bytes)
 		rest := r.window[min(int(at-r.start), len(r.window)):]
@@ -68,15 +85,23 @@ func (r *Reader) readAhead(at Position, bytes int) (Record, error) {
 		}
 		if record, ok := r.inWindow(at); ok {
 			return record, nil
+		} else if err == nil && s.packed != nil {
+			if record, err = r.pastDamage(at); err == nil || r.log.segmentAt(at) == s {
+				return record, err
+			}
 		}
 	}
-	return Record{}, errors.Join(fmt.Errorf("%w: %s: %v", ErrDamaged, r.log.dir, at), err)
+	return Record{}, errors.Join(&DamageError{r.log.dir, Span{at, at + 1}}, err)
 }
 
 func (r *Reader) fill(s *segment, at Position, bytes int) error {
 	r.start, r.window, r.kept = at, nil, s.kept
 	from, to := at.offset(), min(at.offset()+int64(bytes), s.size.Load())
-	if s.kept {
+	r.fenced, r.entry.records = Span{}, r.entry.records[:0]
+	if s.packed != nil {
+		before, after := s.between(at)
+		from, to, r.fenced = before.offset, after.offset, Span{before.position, after.position}
+	} else if s.kept {
 		from, to = s.block(at)
 	} else if s.compressed != nil { // whole frames cost no more
 		from, to = from-from%frameBytes, min((to+frameBytes-1)/frameBytes*frameBytes, s.size.Load())
@@ -101,14 +126,18 @@ func (r *Reader) fill(s *segment, at Position, bytes int) error {
 // eachWindow is the most that Each reads at once, unless a record is larger.
 const eachWindow = 256 << 10
 
-var eachBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var eachReaders = sync.Pool{New: func() any { return &Reader{reused: new([]byte)} }}
 
-// Each calls fn with the records at some rising positions, all of which end at
-// or before end. It reads in large pieces, and a payload is valid during the call only.
+// Each is that of a Reader whose payloads are valid during the call only.
 func (l *Log) Each(positions []Position, end Position, fn func(Record) error) error {
-	buffer := eachBuffers.Get().(*[]byte)
-	defer eachBuffers.Put(buffer)
-	r := Reader{log: l, reused: buffer}
+	r := eachReaders.Get().(*Reader)
+	defer eachReaders.Put(r)
+	r.log, r.window, r.fenced = l, nil, Span{}
+	return r.Each(positions, end, fn)
+}
+
+// Each calls fn with the records at some rising positions, all of which end at or before end. It reads in large pieces.
+func (r *Reader) Each(positions []Position, end Position, fn func(Record) error) error {
 	for _, at := range positions {
 		record, ok := r.inWindow(at)
 		if !ok {

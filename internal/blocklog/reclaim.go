@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pack"
 )
 
 const (
@@ -38,7 +39,7 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 			err = l.leaveTail(worst)
 		}
 		if err == nil {
-			err = l.rewrite(worst, sound)
+			err = l.rewrite(ctx, worst, sound)
 		}
 		switch {
 		case disk.IsFull(err):
@@ -59,14 +60,19 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 // errUnsettled follows a failure to put files in the place of others. Open sorts that out.
 var errUnsettled = fmt.Errorf("%w: replacing a file of the log", ErrSync)
 
-func (l *Log) live(s *segment) int64 { return max(s.size.Load()-l.dropped.Load().bytesIn(s.Span), 0) }
+func (l *Log) livePlain(s *segment) int64 {
+	return max(s.plainSize()-l.dropped.Load().bytesIn(s.Span), 0)
+}
+
+// live returns about the room that a copy of a file's survivors would take.
+func (l *Log) live(s *segment) int64 { return l.livePlain(s) * s.size.Load() / max(s.plainSize(), 1) }
 
 func (l *Log) mostWasteful(except map[*segment]bool) (worst *segment) {
 	var worstShare, waste, size float64
 	for _, s := range l.segments() {
 		dead := float64(l.dropped.Load().bytesIn(s.Span))
-		share := dead / float64(max(s.size.Load(), 1))
-		waste, size = waste+dead, size+float64(s.size.Load())
+		share := dead / float64(max(s.plainSize(), 1))
+		waste, size = waste+dead, size+float64(s.plainSize())
 		if share > worstShare && !except[s] {
 			worst, worstShare = s, share
 		}
@@ -91,40 +97,72 @@ func (l *Log) leaveTail(s *segment) error {
 }
 
 // rewrite replaces a file, and any small kept files just before it, by one with their survivors.
-func (l *Log) rewrite(s *segment, sound func(Record) bool) error {
+func (l *Log) rewrite(ctx context.Context, s *segment, sound func(Record) bool) error {
 	free, err := l.fs.Free(l.dir)
 	if err != nil {
 		return err
 	}
-	room, live := int64(free/4*3), l.live(s)
-	if live > room && live > int64(segmentHeaderSize) && !s.isCompressedKept() {
-		return l.rewriteInPieces(s, sound)
+	room, job := int64(free/4*3), reclaiming{sound: sound}
+	if live := l.live(s); live > room && live > int64(segmentHeaderSize) {
+		return l.rewriteInPieces(ctx, s, job)
 	}
-	all := l.segments()
-	last := slices.Index(all, s)
-	first := last
-	for ; first > 0 && all[first-1].kept; first-- {
-		more := l.live(all[first-1])
-		if more > 2*live || live+more > min(room, l.targetSize()) {
-			break
+	// A few survivors do not keep dictionaries that are the text of those which have gone.
+	if left := l.livePlain(s); s.packed != nil && left < s.plainSize()/2 && 2*left+pack.MaxDictionaryBytes < room {
+		job.anew = s
+		if err := l.retire(ctx, s.packed.dictionaries); err != nil {
+			return err
 		}
-		live += more
 	}
-	inputs := all[first : last+1]
-	return l.replace(inputs, Span{inputs[0].From, s.To}, sound)
+	inputs := l.withSmallBefore(s, room, l.live)
+	err = l.replace(ctx, inputs, Span{inputs[0].From, s.To}, job)
+	if disk.IsFull(err) && l.packing.Load() { // only a try tells the size of packed survivors
+		return l.rewriteInPieces(ctx, s, reclaiming{sound: sound})
+	}
+	return err
 }
 
-// isCompressedKept is true of a file that cannot be cut short, and of whose survivors only a try tells the size.
-func (s *segment) isCompressedKept() bool { return s.kept && s.compressed != nil }
+// reclaiming is how survivors are copied.
+type reclaiming struct {
+	sound func(Record) bool
+	anew  *segment // whose records are packed again, or nil
+}
 
-// rewriteInPieces works down a segment from its end, cutting it short as it goes.
-// It stops once the rest would fit at once.
-func (l *Log) rewriteInPieces(s *segment, sound func(Record) bool) error {
-	var survivors []Span
-	err := l.scanLive(s, s.Span, func(r Record, _ bool) error {
-		survivors = append(survivors, Span{r.Position, r.End()})
+// withSmallBefore returns a file, after the small kept or packed ones just before it that should become one with it.
+func (l *Log) withSmallBefore(s *segment, room int64, sizeOf func(*segment) int64) []*segment {
+	all, size := l.segments(), sizeOf(s)
+	last := slices.Index(all, s)
+	first := last
+	for ; first > 0 && all[first-1].kept && !all[first-1].unpackable; first-- {
+		more := sizeOf(all[first-1])
+		if more > 2*size || size+more > min(room, l.targetSize()) {
+			break
+		}
+		size += more
+	}
+	return all[first : last+1]
+}
+
+// piece is survivors that end where their file can be cut, and the room that a copy of them takes.
+type piece struct {
+	end   Position
+	bytes int64
+}
+
+func (l *Log) pieces(s *segment) (pieces []piece, err error) {
+	if s.packed != nil {
+		return l.packedPieces(s)
+	}
+	err = l.scanLive(s, s.Span, func(r Record, _ bool) error {
+		pieces = append(pieces, piece{r.End(), int64(r.Size()) + positionSize})
 		return nil
 	})
+	return pieces, err
+}
+
+// rewriteInPieces works down a file from its end, cutting it short as it goes.
+// It stops once the rest would fit at once.
+func (l *Log) rewriteInPieces(ctx context.Context, s *segment, job reclaiming) error {
+	survivors, err := l.pieces(s)
 	for err == nil {
 		var free uint64
 		if free, err = l.fs.Free(l.dir); err != nil {
@@ -132,49 +170,49 @@ func (l *Log) rewriteInPieces(s *segment, sound func(Record) bool) error {
 		}
 		n := len(survivors)
 		for room := int64(free / 4 * 3); n > 0; n-- {
-			if room -= int64(survivors[n-1].To-survivors[n-1].From) + positionSize; room < 0 {
+			if room -= survivors[n-1].bytes; room < 0 {
 				break
 			}
 		}
 		if n == 0 {
-			return l.replace([]*segment{s}, s.Span, sound)
+			return l.replace(ctx, []*segment{s}, s.Span, job)
 		}
-		cut := survivors[n-1].To
-		if s.kept || cut.offset() >= s.size.Load() {
+		cut := survivors[n-1].end
+		if s.kept && s.packed == nil || cut >= s.end() {
 			return syscall.ENOSPC
 		}
-		err = l.replace([]*segment{s}, Span{cut, s.To}, sound)
+		err = l.replace(ctx, []*segment{s}, Span{cut, s.To}, job)
 		s, survivors = l.segmentAt(s.From), survivors[:n]
 	}
 	return err
 }
 
-// replace puts a kept file in the place of a range, which is some whole files or the end of one segment.
-// It is compressed if any of them is, or it could take more room than they did.
-func (l *Log) replace(inputs []*segment, r Span, sound func(Record) bool) error {
-	var compressUpTo int64
-	if slices.ContainsFunc(inputs, func(s *segment) bool { return s.compressed != nil }) {
-		for _, s := range inputs {
-			compressUpTo += 2 * s.size.Load() // a record is larger than its position and its fence
-		}
-	}
-	kept, err := l.writeKept(r, compressUpTo, func(add func(Record) error) (err error) {
+// replace puts a file of survivors in the place of a range, which is some whole files or the end of one.
+func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, job reclaiming) (err error) {
+	survivors := func(add func(Record) error) (err error) {
 		for i := 0; i < len(inputs) && err == nil; i++ {
-			err = l.scanLive(inputs[i], r, func(r Record, afterDamage bool) error {
-				if afterDamage && !sound(r) {
+			s := inputs[i]
+			_, err = l.scanLasting(s, l.deadIn(s.overlap(r)), r, func(r Record, afterDamage bool) error {
+				if (afterDamage || s == job.anew) && !r.unpack() || afterDamage && !job.sound(r) {
 					return nil
+				} else if s == job.anew {
+					r.Code = nil
 				}
 				return add(r)
 			})
 		}
 		return err
-	})
+	}
+	var kept *segment
+	if l.packing.Load() {
+		kept, err = l.writePacked(ctx, r, func() int { return 1 }, survivors)
+	} else {
+		kept, err = l.writeKept(r, survivors)
+	}
 	if err != nil {
 		return err
-	}
-	if err := l.swap(inputs, r, kept); err != nil {
-		l.unsettled = true
-		return fmt.Errorf("%w: %v", errUnsettled, err)
+	} else if err := l.install(inputs, r, kept); err != nil {
+		return err
 	}
 	rest := *l.dropped.Load()
 	rest.spans = rest.without(r)
@@ -182,14 +220,35 @@ func (l *Log) replace(inputs []*segment, r Span, sound func(Record) bool) error 
 	return nil
 }
 
+// install is swap, and then deletes the dictionaries that only the inputs needed.
+func (l *Log) install(inputs []*segment, r Span, kept *segment) error {
+	if err := l.swap(inputs, r, kept); err != nil {
+		l.unsettled = true
+		return fmt.Errorf("%w: %v", errUnsettled, err)
+	}
+	if l.packing.Load() {
+		_ = l.sweepDictionaries() // the next call tries again
+	}
+	return nil
+}
+
 func (l *Log) swap(inputs []*segment, r Span, kept *segment) (err error) {
 	var outputs []*segment
-	if s := inputs[0]; r.From > s.From {
+	if s := inputs[0]; r.From > s.From && s.packed != nil {
+		rest, err := cutPacked(s, r.From)
+		if err != nil {
+			return err
+		}
+		outputs = append(outputs, rest)
+	} else if r.From > s.From {
 		rest := &segment{Span: s.Span, name: s.name, file: s.file, compressed: s.compressed}
 		rest.endAt(r.From)
 		outputs = append(outputs, rest)
 	}
 	if kept != nil {
+		if kept.packed != nil && r == inputs[0].Span && inputs[0].name == segmentName(r.From.segment()) && r == newSegment(r.From.segment()).Span {
+			kept.name = inputs[0].name
+		}
 		outputs = append(outputs, kept)
 		if err = l.fs.Rename(filepath.Join(l.dir, keptTemp), l.path(kept)); err == nil {
 			err = l.fs.SyncDir(l.dir)
@@ -202,7 +261,9 @@ func (l *Log) swap(inputs []*segment, r Span, kept *segment) (err error) {
 	first := slices.Index(l.segments(), inputs[0])
 	l.setSegments(slices.Replace(slices.Clone(l.segments()), first, first+len(inputs), outputs...))
 	l.mu.Unlock()
-	if r.From > inputs[0].From {
+	if r.From > inputs[0].From && inputs[0].packed != nil {
+		return errors.Join(l.shortenPacked(inputs[0], outputs[0]), outputs[0].file.Sync())
+	} else if r.From > inputs[0].From {
 		return errors.Join(outputs[0].truncate(), outputs[0].file.Sync())
 	}
 	for _, s := range inputs {

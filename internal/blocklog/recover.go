@@ -21,19 +21,11 @@ type suspect struct {
 // the next Sync, so that the log can still be read.
 func (l *Log) Recover(synced Position) error {
 	all := l.segments()
-	if len(all) == 0 || all[len(all)-1].kept || all[len(all)-1].compressed != nil {
+	if len(all) == 0 || !all[len(all)-1].canBeTail() {
 		return nil
 	}
 	s := all[len(all)-1]
-	var from int64
-	if synced.segment() == s.From.segment() {
-		from = synced.offset()
-	}
-	end := from
-	err := s.scanFile(from, s.size.Load(), func(r Record, _ int64, _ bool) error {
-		end = r.End().offset()
-		return nil
-	})
+	from, end, err := s.unsynced(synced)
 	if err != nil {
 		return err
 	}
@@ -44,8 +36,11 @@ func (l *Log) Recover(synced Position) error {
 		s.size.Store(end)
 		l.setSegments(all)
 	}
+	if end == 0 && l.packing.Load() {
+		s.becomePacked()
+	}
 	l.setTail(s)
-	l.sealed = l.end < l.dropped.Load().end
+	l.sealed = l.end < max(l.dropped.Load().end, synced) || s.packed != nil && (s.packed.finished || s.name != segmentName(s.From.segment()))
 	l.suspect = &suspect{from: from, to: end}
 	if l.suspect.checksum, err = s.copyTo(io.Discard, from, end); err != nil {
 		return err
@@ -56,23 +51,57 @@ func (l *Log) Recover(synced Position) error {
 	return nil
 }
 
-// MendHeaders reports each segment whose header is damaged, and writes it again
+func (s *segment) canBeTail() bool {
+	return s.packed != nil || !s.kept && s.compressed == nil
+}
+
+// unsynced returns the offsets between which the tail's sound records from a position on lie.
+func (s *segment) unsynced(synced Position) (from, end int64, err error) {
+	if s.packed != nil && s.packed.finished {
+		return s.packed.EntriesEnd, s.size.Load(), nil
+	} else if s.packed != nil {
+		before, _ := s.between(synced)
+		from, end = before.offset, s.packed.EntriesEnd
+		if synced >= s.end() {
+			from = end
+		} else if from == int64(segmentHeaderSize) {
+			from = 0
+		}
+		return from, end, nil
+	}
+	if synced.segment() == s.From.segment() {
+		from = synced.offset()
+	}
+	end = from
+	err = s.scanFile(from, s.size.Load(), func(r Record, _ int64, _ bool) error {
+		end = r.End().offset()
+		return nil
+	})
+	return from, end, err
+}
+
+// MendHeaders reports each file whose header or trailer is damaged, and writes it again
 // if the disk has room. Call it after Recover, which empties a torn new segment.
 func (l *Log) MendHeaders(report func(problem string, at Position)) error {
 	for _, s := range l.segments() {
-		if !s.badHeader || s.size.Load() == 0 && s.compressed == nil {
-			continue
+		mend := func(damaged bool, part string, write func() error) error {
+			if !damaged || s.size.Load() == 0 && s.compressed == nil {
+				return nil
+			}
+			report(fmt.Sprintf("the %s of %s is damaged", part, l.path(s)), s.From)
+			if err := write(); disk.IsFull(err) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			s.badHeader = false
+			return s.file.Sync()
 		}
-		report(fmt.Sprintf("the header of %s is damaged", l.path(s)), s.From)
-		if err := s.writeHeader(); disk.IsFull(err) {
-			continue
-		} else if err != nil {
+		if err := mend(s.badHeader, "header", s.writeHeader); err != nil {
+			return err
+		} else if err := mend(s.packed != nil && !s.packed.finished && s != l.tail, "trailer", s.writeTrailer); err != nil {
 			return err
 		}
-		if err := s.file.Sync(); err != nil {
-			return err
-		}
-		s.badHeader = false
 	}
 	return nil
 }
@@ -81,7 +110,7 @@ func (s *segment) writeHeader() error {
 	if s.compressed != nil {
 		return s.compressed.writeTables()
 	}
-	_, err := s.file.WriteAt(segmentHeader(), 0)
+	_, err := s.file.WriteAt(header(s.version()), 0)
 	return err
 }
 

@@ -19,7 +19,7 @@ func (l *Log) Revive(ctx context.Context, sound func(Record) bool, take func(Rec
 		if len(dead) == 0 {
 			continue
 		}
-		err := s.scanExcept(nil, s.Span, func(r Record, _ bool) error {
+		err := l.scanExcept(s, nil, s.Span, func(r Record, _ bool) error {
 			if !passTo(&dead, r.Position) {
 				return ctx.Err()
 			}
@@ -29,7 +29,7 @@ func (l *Log) Revive(ctx context.Context, sound func(Record) bool, take func(Rec
 			err = saved()
 		}
 		if err == nil {
-			err = l.reclaimFile(s, sound)
+			err = l.reclaimFile(ctx, s, sound)
 		}
 		if err != nil {
 			return err
@@ -38,12 +38,12 @@ func (l *Log) Revive(ctx context.Context, sound func(Record) bool, take func(Rec
 	return nil
 }
 
-func (l *Log) reclaimFile(s *segment, sound func(Record) bool) error {
+func (l *Log) reclaimFile(ctx context.Context, s *segment, sound func(Record) bool) error {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
 	if err := l.leaveTail(s); err != nil {
 		return err
-	} else if err := l.rewrite(s, sound); err != nil {
+	} else if err := l.rewrite(ctx, s, sound); err != nil {
 		return err
 	}
 	return l.writeDropped(droppedName, l.dropped.Load())

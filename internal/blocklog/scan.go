@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 )
@@ -13,22 +14,37 @@ import (
 // true from the first damage to the next sure start of a record: such a record
 // could be part of another's body, so its signature is not to be taken on trust.
 func (l *Log) Scan(from Position, fn func(r Record, afterDamage bool) error) error {
-	for _, s := range l.segments() {
-		if err := l.scanLive(s, Span{from, s.To}, fn); err != nil {
+	onward := func(r Record, afterDamage bool) error {
+		from = r.End()
+		return fn(r, afterDamage)
+	}
+	for {
+		all := l.segments()
+		i := slices.IndexFunc(all, func(s *segment) bool { return s.To > from })
+		if i < 0 {
+			return nil
+		}
+		s := all[i]
+		err := l.scanLive(s, Span{from, s.To}, onward)
+		if (err == nil || errors.Is(err, fs.ErrClosed)) && l.segmentAt(s.From) != s {
+			continue // another file has taken its place
+		} else if err != nil {
 			return err
 		}
+		from = s.To
 	}
-	return nil
 }
 
 // scanLive is Scan for one file, within a range. It parses no dropped part of a numbered segment.
 func (l *Log) scanLive(s *segment, r Span, fn func(r Record, afterDamage bool) error) error {
-	r = Span{max(r.From, s.From), min(r.To, s.To)}
+	r = s.overlap(r)
 	if r.From >= r.To {
 		return nil
 	}
-	return s.scanExcept(slices.Collect(l.dropped.Load().within(r)), r, fn)
+	return l.scanExcept(s, l.deadIn(r), r, fn)
 }
+
+func (l *Log) deadIn(r Span) []Span { return slices.Collect(l.dropped.Load().within(r)) }
 
 // passTo leaves out the spans that end by a position, and reports whether the next one has it.
 func passTo(spans *[]Span, at Position) bool {
@@ -39,8 +55,11 @@ func passTo(spans *[]Span, at Position) bool {
 }
 
 // scanExcept goes over a range of the file, but for some spans within that.
-func (s *segment) scanExcept(dead []Span, r Span, fn func(r Record, afterDamage bool) error) error {
-	if s.kept {
+func (l *Log) scanExcept(s *segment, dead []Span, r Span, fn func(r Record, afterDamage bool) error) error {
+	if s.packed != nil {
+		_, err := l.scanPacked(s, dead, r, Unpacked, fn)
+		return err
+	} else if s.kept {
 		from, _ := s.block(r.From)
 		return s.scanFile(from, s.entriesEnd, func(record Record, _ int64, afterDamage bool) error {
 			if passTo(&dead, record.Position) || record.Position < r.From || record.Position >= r.To {

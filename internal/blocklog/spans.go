@@ -11,6 +11,10 @@ import (
 // Span is whole records, from a position up to another.
 type Span struct{ From, To Position }
 
+func (s Span) has(at Position) bool { return at >= s.From && at < s.To }
+
+func (s Span) overlap(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
+
 // spans is a set of records that never changes. A collection may drop millions of spans, so they are
 // kept in half their size, and by segment, which lets a changed set share most of its memory with the last.
 type spans []segmentSpans // ascending

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -47,6 +48,8 @@ type folder struct {
 	tls      *certificate
 	key      *identity.NodeKey
 	registry *identity.Registry
+	// marked is the feature level that the store is known to be marked with.
+	marked atomic.Int64
 }
 
 // openFolder writes nothing to the folder unless fsys, which holds the records, is disk.OS.
@@ -155,7 +158,7 @@ func (f *folder) close() (err error) {
 
 func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
 	return store.Options{
-		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Node: f.key.Name(), Signers: f.registry, Log: log, CompressLog: f.settings.Compress,
+		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Node: f.key.Name(), Signers: f.registry, Log: log, KeepPlain: f.keepsPlain,
 		Receipt: filepath.Join(f.dir, receiptFile), PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
 	}
 }

@@ -42,11 +42,18 @@ func (n *node) markStore() error {
 	if err == nil || errors.Is(err, blocklog.ErrDamaged) {
 		err = checkLevel(max(marked, level))
 	}
-	if err != nil || marked >= level {
+	if err != nil {
 		return err
+	} else if marked < level {
+		if err := store.SetLevel(n.FS, dir, level); err != nil {
+			return fmt.Errorf("marking the store as of feature level %d: %w", level, err)
+		}
 	}
-	if err := store.SetLevel(n.FS, dir, level); err != nil {
-		return fmt.Errorf("marking the store as of feature level %d: %w", level, err)
-	}
+	n.marked.Store(int64(max(marked, level)))
 	return nil
 }
+
+// packedLogLevel is the feature level that brought packed files.
+const packedLogLevel = 3
+
+func (f *folder) keepsPlain() bool { return f.marked.Load() < packedLogLevel }

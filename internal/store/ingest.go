@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/store/pool"
 )
 
@@ -59,6 +60,8 @@ type IngestOptions struct {
 	IDs []claim.ID
 	// Checked, if set, is what Verify returned for the same blocks. It serves once.
 	Checked *Checked
+	// Frames, if set, are those that any of the blocks were unpacked from or packed into, as in pack.CodesOf. The log then stores their codes.
+	Frames []pack.Frame
 }
 
 // Checked is blocks whose hashes and signatures have been checked.
@@ -119,8 +122,12 @@ func (s *Store) start(blocks []claim.Block, o IngestOptions, more bool) (b *batc
 		b = newBatch(blocks, foreign, s.checker.pieceSize())
 	}
 	b.options = o
+	codes := pack.CodesOf(o.Frames, blocks)
 	for _, p := range b.pieces {
 		p.backlog = backlog
+		for i := 0; i < len(p.all) && codes != nil; i++ {
+			p.all[i].code = &codes[p.first+i]
+		}
 	}
 	s.checker.start(b, more)
 	return b

@@ -72,9 +72,7 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.scrub(ctx) })
 	s.workers.Go(func() { s.health.watchRoom(ctx) })
 	s.workers.Go(func() { s.keepArrivals(ctx) })
-	if o.CompressLog {
-		s.workers.Go(func() { s.compressLog(ctx) })
-	}
+	s.workers.Go(func() { s.packLog(ctx) })
 	signal(s.wantReclaim)
 	signal(s.wantRelease)
 	signal(s.health.wantProbe)
@@ -162,6 +160,7 @@ func (s *Store) openFiles() (err error) {
 	if s.log, err = blocklog.Open(o.FS, filepath.Join(o.Dir, logDir), o.segmentSize); err != nil {
 		return err
 	}
+	s.startPackingIfAllowed()
 	if s.poolLog, err = blocklog.Open(o.FS, filepath.Join(o.Dir, pendingDir), o.segmentSize); err != nil {
 		return err
 	}
@@ -180,7 +179,7 @@ func (s *Store) assemble() error {
 	if err != nil {
 		return err
 	}
-	s.health = newHealth(*o, s.changes.signal, func() int64 { return s.log.Bytes() + s.poolLog.Bytes() }, s.indexBytes)
+	s.health = newHealth(*o, s.changes.signal, s.logBytes, s.indexBytes)
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,

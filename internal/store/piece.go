@@ -7,7 +7,9 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -16,6 +18,7 @@ import (
 type candidate struct {
 	result *Result
 	block  *claim.Block
+	code   *pack.Code // or nil
 	source uint64
 	copy   bool // as in pool.Orphan
 	key    *sig.Verifier
@@ -102,7 +105,7 @@ func (p *piece) lookUp(accepted ledger.State) error {
 	if err := accepted.Look(p.ids, p.hints, p.seqs); err != nil {
 		return err
 	}
-	reader, at := accepted.Reader(), 0
+	reader, at := accepted.ReusingReader().With(blocklog.Outlined), 0
 	for _, c := range p.open {
 		seq, end := p.seqs[at], at+1+len(c.Claim.Parents)
 		c.hints, c.Parents, at = p.hints[at:end], p.seqs[at+1:end], end

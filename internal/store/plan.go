@@ -54,7 +54,7 @@ func (p *plan) add(c *candidate) {
 	c.result.Status, c.result.Seq = Accepted, c.Seq
 	place := p.byID.Seek(tagOf(&c.ID), p.has(&c.ID))
 	p.sources, p.hints = append(p.sources, c.source), append(p.hints, &c.hints[0])
-	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: *c.block})
+	p.entries, p.records = append(p.entries, &c.Entry), append(p.records, blocklog.Record{Block: *c.block, Code: c.code})
 	p.bytes += c.Size
 	p.byID.Set(place, uint32(len(p.entries)))
 }

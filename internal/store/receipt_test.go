@@ -41,9 +41,10 @@ func fileOf(fs *disktest.FS, dir string, share float64) string {
 	return files[int(share*float64(len(files)-1))]
 }
 
+// shorten cuts off a file's trailer, and a part of its last record.
 func shorten(fs *disktest.FS, path string) error {
 	content, err := disk.ReadFile(fs, path)
-	return errors.Join(err, disk.WriteAtomic(fs, path, content[:len(content)-1]))
+	return errors.Join(err, disk.WriteAtomic(fs, path, content[:len(content)-200]))
 }
 
 func flipLastBit(fs *disktest.FS, path string) error {

@@ -159,3 +159,8 @@ func (h *health) tryDisk() error {
 func (s *Store) indexBytes() (written, owed int64) {
 	return s.db.DiskBytes(), s.writer.unflushed.Load() + s.writer.frozen.Load()
 }
+
+// logBytes takes a small log at its plain size, since the claims in flight may come plain however well it has packed.
+func (s *Store) logBytes() int64 {
+	return max(s.log.Bytes(), min(s.log.PlainBytes(), 4*mostInFlight-1)) + s.poolLog.Bytes()
+}

@@ -88,7 +88,7 @@ func TestARebuildCommitsAgainOnceThereIsRoom(t *testing.T) {
 			return syscall.ENOSPC
 		case inIndex && op.Kind == disktest.Rename:
 			commit()
-		case op.Kind == disktest.Read && op.Path == files[len(files)-2] && reads.Add(1) == 2: // the first is of its header
+		case op.Kind == disktest.Read && op.Path == files[len(files)-2] && reads.Add(1) == 4: // the first three are of its header and trailer
 			select {
 			case <-committed:
 			case <-time.After(time.Minute):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
@@ -37,7 +38,7 @@ func (s *Store) scrubEvery(ctx context.Context, tick, rest time.Duration) {
 	}
 }
 
-// scrubPass reads the pool, every record, and then the whole index. It starts at a random
+// scrubPass reads the pool, the dictionaries, every record, and then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
 func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	unpaced := scrubBytes
@@ -51,6 +52,10 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	if err != nil {
 		return err
 	}
+	mended := func(problem string) { s.options.Log.Warn("repairing the store", "problem", problem) }
+	if err := s.log.MendDictionaries(mended); err != nil && !disk.IsUnwritable(err) {
+		return err
+	}
 	extent := s.now().ledger.Extent // once, since a later moment may hold more claims than this one has had
 	end := extent.Head.Claims
 	start := end - rand.Uint64N(extent.Held()+1)
@@ -60,6 +65,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 				return err
 			}
 			err := s.readLedger(func(r ledger.Reader) (err error) {
+				r = r.ReusingReader().With(blocklog.Packed)
 				for bytes := 0; bytes < scrubBytes && seq < part[1] && err == nil; {
 					from := r.Next(seq)
 					seq = min(from+admitBlocks, part[1])

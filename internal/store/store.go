@@ -55,8 +55,8 @@ type Options struct {
 	// The pool's budgets, overall and for each origin. 0 means the default.
 	PendingBytes, PendingBytesPerAgent int64
 
-	// CompressLog compresses the log's finished files. A store reads such files with or without it.
-	CompressLog bool
+	// KeepPlain, if set, reports whether the log must stay readable by releases that know no packed files. Once false, it stays so.
+	KeepPlain func() bool
 
 	// Tests shrink these to reach segment and checkpoint boundaries. 0 means the default.
 	segmentSize     int64

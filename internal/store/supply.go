@@ -8,6 +8,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -68,22 +69,25 @@ func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, 
 	}
 	err = s.Read(func(p tally.Pinned) error {
 		for n < len(positions) {
-			if !p.Ledger.Holds(positions[n]) { // Each would pass over it, and a full frame would hide that
+			run := heldRun(p.Ledger.Tip, positions[n:])
+			if run == 0 { // Each would pass over it, and a full frame would hide that
 				return ErrNoSuchPosition
 			}
-			end := n + 1
-			for end < len(positions) && positions[end] == positions[end-1]+1 && p.Ledger.Holds(positions[end]) {
-				end++
-			}
-			if err := p.Ledger.Each(positions[n], positions[end-1]+1, add); errors.Is(err, errEnough) {
+			if err := p.Ledger.Each(positions[n], positions[n]+run, add); errors.Is(err, errEnough) {
 				return nil
 			} else if err != nil {
 				return err
-			} else if n < end {
-				return ErrNoSuchPosition
 			}
 		}
 		return nil
 	})
 	return dst, n, err
+}
+
+// heldRun counts the first of some positions that are held and follow each other.
+func heldRun(tip *ledger.Tip, positions []uint64) (n uint64) {
+	for n < uint64(len(positions)) && positions[n] == positions[0]+n && tip.Holds(positions[n]) {
+		n++
+	}
+	return n
 }

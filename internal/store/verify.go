@@ -61,7 +61,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64), o
 		return a.checkClaims(ctx, p, s.writer.tally.Audit(a.problem), progress)
 	})
 	if err == nil {
-		err = errors.Join(s.db.Check(ctx), s.WithRanges(func(tree *reconcile.Tree) error {
+		err = errors.Join(s.log.MendDictionaries(func(problem string) { a.problem(nil, problem) }), s.db.Check(ctx), s.WithRanges(func(tree *reconcile.Tree) error {
 			return s.Read(func(p tally.Pinned) error { return a.checkRanges(tree, p.Ledger) })
 		}))
 	}

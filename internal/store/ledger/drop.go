@@ -154,10 +154,10 @@ func (s State) EachSpan(seqs *seqset.Set, fn func(blocklog.Span)) error {
 	return nil
 }
 
-// LogBytes returns the room that some held claims take in the log.
+// LogBytes returns about the room that some held claims take in the log.
 func (s State) LogBytes(seqs *seqset.Set) (bytes uint64, err error) {
 	err = s.EachSpan(seqs, func(span blocklog.Span) { bytes += uint64(span.To - span.From) })
-	return bytes, err
+	return uint64(float64(bytes) * float64(s.log.Bytes()) / float64(max(s.log.PlainBytes(), 1))), err
 }
 
 // DeadBut returns a test of whether an entry in the table of ids is that of a dropped claim, and not of one that is picked to stay.

@@ -40,7 +40,8 @@ type place struct {
 const placeSize = 16
 
 func parsePlace(b []byte) place {
-	return place{blocklog.Position(binary.LittleEndian.Uint64(b)), binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint32(b[12:])}
+	position := blocklog.Position(binary.LittleEndian.Uint64(b))
+	return place{position, binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint32(b[12:]) + uint32(position)}
 }
 
 func (p place) end() blocklog.Position { return p.position + blocklog.Position(p.size) }
@@ -119,7 +120,7 @@ func (w *Writer) Enter(id *claim.ID, h *index.Hint, record *blocklog.Record) {
 	w.ids.PutHinted(id[:], value, h)
 	binary.LittleEndian.PutUint64(b[:], uint64(record.Position))
 	binary.LittleEndian.PutUint32(b[8:], uint32(record.Size()))
-	binary.LittleEndian.PutUint32(b[12:], record.Stamp)
+	binary.LittleEndian.PutUint32(b[12:], record.Stamp-uint32(record.Position)) // its salt, which seldom changes and so takes no room
 	w.places.Append(b[:])
 	w.tip.recent.add(seq, Brief{*id, record.Stamp})
 	w.tip.Head, w.tip.End = Mark{seq + 1, record.Stamp}, record.End()
@@ -217,6 +218,9 @@ func (s State) Reader() Reader { return Reader{s, s.log.Reader()} }
 // ReusingReader returns a Reader for many claims, each of which is valid only until the next is read.
 func (s State) ReusingReader() Reader { return Reader{s, s.log.ReusingReader()} }
 
+// With returns a Reader like this one, whose records have another detail. Only its Record and Each are of use.
+func (r Reader) With(detail blocklog.Detail) Reader { return Reader{r.State, r.records.With(detail)} }
+
 // Record reads a claim's record.
 func (r Reader) Record(seq uint64) (blocklog.Record, error) {
 	if !r.Holds(seq) {
@@ -242,6 +246,19 @@ func (r Reader) Block(id *claim.ID) (block claim.Block, held bool, err error) {
 // Each calls fn with the held records from one seq up to another. A payload is valid during the call only.
 // An end beyond the head is ErrNoSuchPosition: it is the caller's, and no sign of damage.
 func (s State) Each(from, to uint64, fn func(blocklog.Record) error) error {
+	return s.eachRun(from, to, func(positions []blocklog.Position, end blocklog.Position) error {
+		return s.log.Each(positions, end, fn)
+	})
+}
+
+// Each is the State's, with the records that this Reader gives.
+func (r Reader) Each(from, to uint64, fn func(blocklog.Record) error) error {
+	return r.eachRun(from, to, func(positions []blocklog.Position, end blocklog.Position) error {
+		return r.records.Each(positions, end, fn)
+	})
+}
+
+func (s State) eachRun(from, to uint64, read func(positions []blocklog.Position, end blocklog.Position) error) error {
 	if to > s.Head.Claims {
 		return ErrNoSuchPosition
 	}
@@ -261,7 +278,7 @@ func (s State) Each(from, to uint64, fn func(blocklog.Record) error) error {
 			last = parsePlace(rows[i*placeSize:])
 			positions[i] = last.position
 		}
-		if err := s.log.Each(positions[:n], last.end(), fn); err != nil {
+		if err := read(positions[:n], last.end()); err != nil {
 			return err
 		}
 		from = s.Next(from + uint64(n))

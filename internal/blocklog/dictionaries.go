@@ -1,0 +1,173 @@
+package blocklog
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pack"
+)
+
+// A dictionary is in two files, named by its id and these, from before the first frame that needs it until the last has gone.
+var dictionarySuffixes = [...]string{".dictionary", ".dictionary-copy"}
+
+// dictionaryMemory is about what those of 200 million claims take.
+const dictionaryMemory = 64 << 20
+
+// dictionaries is those of a log, on the disk and in memory. It is safe for concurrent use.
+type dictionaries struct {
+	fs  disk.FS
+	dir string
+
+	mu     sync.Mutex
+	cached []*pack.Dictionary // the last used is last
+
+	loading sync.Mutex // so that readers which miss together load once
+
+	saving sync.Mutex // held to write or remove files; guards saved
+	saved  map[pack.DictionaryID]bool
+}
+
+// recall returns a dictionary from memory. If it is not there, it keeps and returns the one given, which may be nil.
+func (all *dictionaries) recall(id pack.DictionaryID, d *pack.Dictionary) *pack.Dictionary {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if i := slices.IndexFunc(all.cached, func(d *pack.Dictionary) bool { return d.ID() == id }); i >= 0 {
+		d = all.cached[i]
+		all.cached = append(slices.Delete(all.cached, i, i+1), d)
+	} else if d != nil {
+		oldest := len(all.cached)
+		for memory := d.Memory(); oldest > 0 && memory < dictionaryMemory; oldest-- {
+			memory += all.cached[oldest-1].Memory()
+		}
+		all.cached = append(slices.Delete(all.cached, 0, oldest), d)
+	}
+	return d
+}
+
+func (all *dictionaries) path(id pack.DictionaryID, suffix string) string {
+	return filepath.Join(all.dir, id.String()+suffix)
+}
+
+// get returns nil if both files are missing or damaged.
+func (all *dictionaries) get(id pack.DictionaryID) (_ *pack.Dictionary, unread error) {
+	if d := all.recall(id, nil); d != nil {
+		return d, nil
+	}
+	all.loading.Lock()
+	defer all.loading.Unlock()
+	if d := all.recall(id, nil); d != nil {
+		return d, nil
+	}
+	for _, suffix := range dictionarySuffixes {
+		stored, err := disk.ReadFile(all.fs, all.path(id, suffix))
+		if err == nil {
+			if d, _ := pack.ParseDictionary(stored); d.ID() == id {
+				return all.recall(id, d), nil
+			}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			unread = err
+		}
+	}
+	return nil, unread
+}
+
+// save makes a dictionary durable, unless this process has already.
+func (all *dictionaries) save(d *pack.Dictionary) (first bool, err error) {
+	all.saving.Lock()
+	defer all.saving.Unlock()
+	if all.saved[d.ID()] {
+		return false, nil
+	}
+	err = all.write(all.recall(d.ID(), d), func(string) {})
+	all.saved[d.ID()] = err == nil
+	return true, err
+}
+
+// write writes each of a dictionary's files that is not as it should be. It needs saving.
+func (all *dictionaries) write(d *pack.Dictionary, wrong func(path string)) error {
+	for _, suffix := range dictionarySuffixes {
+		path := all.path(d.ID(), suffix)
+		if stored, _ := disk.ReadFile(all.fs, path); bytes.Equal(stored, d.Bytes()) {
+			continue
+		}
+		wrong(path)
+		if err := disk.WriteAtomic(all.fs, path, d.Bytes()); err != nil {
+			return err
+		}
+	}
+	return all.fs.SyncDir(all.dir) // an earlier try may have failed at this
+}
+
+// Dictionary returns the one with an id, or nil if the log does not have it.
+func (l *Log) Dictionary(id pack.DictionaryID) (*pack.Dictionary, error) {
+	return l.dictionaries.get(id)
+}
+
+// PutDictionary has Dictionary return one, for as long as there is memory for it.
+func (l *Log) PutDictionary(d *pack.Dictionary) { l.dictionaries.recall(d.ID(), d) }
+
+// neededDictionaries returns those that the files need, in order of first use. It needs mu.
+func (l *Log) neededDictionaries() (ids []pack.DictionaryID) {
+	for _, s := range l.segments() {
+		if s.packed == nil {
+			continue
+		}
+		for _, id := range s.packed.dictionaries {
+			if !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// MendDictionaries reports each file of a dictionary that is missing or damaged, and writes it again from the other.
+func (l *Log) MendDictionaries(report func(problem string)) error {
+	l.rewriting.Lock()
+	defer l.rewriting.Unlock()
+	l.mu.Lock()
+	ids := l.neededDictionaries()
+	l.mu.Unlock()
+	for _, id := range ids {
+		d, err := l.dictionaries.get(id)
+		if d != nil {
+			l.dictionaries.saving.Lock()
+			err = l.dictionaries.write(d, func(path string) { report(path + " is missing or damaged") })
+			l.dictionaries.saving.Unlock()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sweepDictionaries deletes those that no file needs. It needs rewriting.
+func (l *Log) sweepDictionaries() error {
+	names, err := l.fs.List(l.dir)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	all, needed := l.dictionaries, l.neededDictionaries()
+	all.saving.Lock()
+	defer all.saving.Unlock()
+	for id := range all.saved {
+		if !slices.Contains(needed, id) {
+			delete(all.saved, id)
+		}
+	}
+	for _, name := range names {
+		stem, _, isDictionary := strings.Cut(name, dictionarySuffixes[0])
+		if isDictionary && !slices.ContainsFunc(needed, func(id pack.DictionaryID) bool { return id.String() == stem }) {
+			if failure := l.fs.Remove(filepath.Join(l.dir, name)); !errors.Is(failure, fs.ErrNotExist) {
+				err = errors.Join(err, failure)
+			}
+		}
+	}
+	return err
+}

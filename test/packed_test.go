@@ -1,0 +1,61 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+func TestAPackedLogIsReadVerifiedAndRepaired(t *testing.T) {
+	t.Parallel()
+	l := lab.New(t, lab.Plan{Nodes: 2})
+	l.Set(0, "compress = true") // which is still read
+	l.Start(l.All()...)
+	l.AwaitReady(l.All()...)
+	requests := observations("long", 3000)
+	for i := range requests {
+		requests[i].Body = strings.Repeat(fmt.Sprint("a line of report ", i, "\n"), 100)
+	}
+	agentOf(t, l, 1, 0).batchAs(httpapi.Stored, requests...)
+	want, _ := readEverything(agentOf(t, l, 1, 0))
+	filesOf := func(pattern string) []string {
+		files, _ := filepath.Glob(filepath.Join(l.DataDir(0), "log", pattern))
+		return files
+	}
+	eventually(t, "a log of a fifth of its text", func() bool {
+		var bytes int64
+		for _, path := range filesOf("*") {
+			info, err := os.Stat(path)
+			if err != nil {
+				return false
+			}
+			bytes += info.Size()
+		}
+		return bytes < 3000*2000/5
+	})
+	awaitEverything(agentOf(t, l, 0, 0), want)
+	l.Kill(0)
+	l.Verify(0)
+
+	verifyFails := func(with string) {
+		if out, err := l.Command(httpapi.Client{}, "verify", "--dir", l.NodeDir(0)).CombinedOutput(); err == nil || !strings.Contains(string(out), with) {
+			t.Errorf("verify did not find it: %s", out)
+		}
+	}
+	for _, path := range filesOf("*.dictionary") {
+		t.Log(flipBit(t, path, 0.5))
+	}
+	verifyFails(".dictionary is missing or damaged")
+	t.Log(flipBit(t, filesOf("*.log")[0], 0.5))
+	verifyFails("is damaged before")
+	l.Start(0)
+	awaitEverything(agentOf(t, l, 0, 0), want)
+	l.AwaitAgreed(l.All()...)
+}
