@@ -42,6 +42,7 @@ var (
 	save     = flag.String("save", "", "leave the split lab in this folder, and do not heal it")
 	from     = flag.String("from", "", "heal a copy of the lab that was saved in this folder")
 	profile  = flag.String("profile", "", "write each node's CPU profile to this folder")
+	logs     = flag.String("logs", "", "copy each node's log to this folder")
 	verbose  = flag.Bool("v", false, "print the fewest, median and most claims as the heal goes on")
 )
 
@@ -85,7 +86,13 @@ func run() (err error) {
 	if err := pin(processes); err != nil {
 		return err
 	}
-	return measure(ctx, lab.Nodes)
+	err = measure(ctx, lab.Nodes)
+	for _, node := range lab.Nodes {
+		if *logs != "" {
+			err = errors.Join(err, command("cp", filepath.Join(lab.NodeDir(node), cluster.LogFile), filepath.Join(*logs, node.Name+".log")))
+		}
+	}
+	return err
 }
 
 func command(name string, args ...string) error {

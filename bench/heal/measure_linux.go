@@ -74,8 +74,8 @@ func timeHeal(ctx context.Context, all []cluster.Node) error {
 	}
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	refusals := make(chan string, 1)
-	go func() { refusals <- countRefusing(watching, all) }()
+	watched := make(chan []course, 1)
+	go func() { watched <- watch(watching, all, before) }()
 	after, err := awaitAgreement(ctx, all, older, before)
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func timeHeal(ctx context.Context, all []cluster.Node) error {
 		fmt.Printf("agreed at a horizon after %.1f s\n", time.Since(began).Seconds())
 	}
 	stopWatching()
-	fmt.Println(<-refusals)
+	report(<-watched, took)
 	return err
 }
 

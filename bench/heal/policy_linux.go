@@ -4,18 +4,11 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
-	"net/http"
 	"path/filepath"
-	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
-	"tallowreach.example/echomem/internal/tools/load"
 )
 
 var (
@@ -50,29 +43,4 @@ func awaitCut(ctx context.Context, nodes []cluster.Node, older time.Time) error 
 			return err
 		}
 	}
-}
-
-// countRefusing returns how many nodes were seen to refuse reads before ctx ended, and the fewest that any covered. It asks
-// each every two seconds.
-func countRefusing(ctx context.Context, all []cluster.Node) string {
-	var refusing atomic.Int64
-	var group errgroup.Group
-	least := slices.Repeat([]float64{float64(len(all))}, len(all))
-	for i, node := range all {
-		group.Go(func() error {
-			for api := node.Client(0); ctx.Err() == nil; time.Sleep(2 * time.Second) {
-				if r, err := load.Scrape(ctx, http.DefaultClient, node); err == nil {
-					least[i] = min(least[i], r.Connected)
-				}
-				if state, err := api.Health(ctx); err == nil && state != client.Ready {
-					refusing.Add(1)
-					break
-				}
-			}
-			return nil
-		})
-	}
-	_ = group.Wait()
-	slices.Sort(least)
-	return fmt.Sprintf("%d of %d nodes refused reads; connected fell to %.0f on the worst, and %.0f on the median one", refusing.Load(), len(all), least[0], least[len(all)/2])
 }

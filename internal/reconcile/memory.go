@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -12,6 +13,9 @@ const maxChunk = 512
 
 // Memory is a Source in memory, with its Tree, for simulations and tests.
 type Memory struct {
+	// Scanned counts the ids that ScanIDs has read.
+	Scanned atomic.Int64
+
 	chunks [][]claim.ID // in order; none is empty
 	size   int
 	nodes  map[string][]byte
@@ -68,8 +72,11 @@ func (m *Memory) find(id claim.ID) (c, i int, found bool) {
 
 // ScanIDs implements Source.
 func (m *Memory) ScanIDs(from claim.ID, fn func(claim.ID) bool) error {
+	var scanned int64
+	defer func() { m.Scanned.Add(scanned) }()
 	for c, i, _ := m.find(from); c < len(m.chunks); c, i = c+1, 0 {
 		for _, id := range m.chunks[c][i:] {
+			scanned++
 			if !fn(id) {
 				return nil
 			}

@@ -34,6 +34,8 @@ type node struct {
 	slewedAt time.Duration
 	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
 	slowness, perBlock, busyUntil time.Duration
+	// perID is what each id takes that a comparison reads.
+	perID time.Duration
 	// starved has it read no frame while that is busy, so its queue is in its sockets.
 	starved bool
 	// marking is how long that takes, and markings counts them. lasts is how long the job that has just run goes on.
@@ -256,7 +258,8 @@ func (n *node) carryOut(out links.Output) (told bool) {
 // spent returns what all of the node's blocks would cost its processor at the present price. Serving one
 // costs a quarter of that, and so does finding that one is held.
 func (n *node) spent() time.Duration {
-	return n.perBlock*time.Duration(n.store.ingested-n.store.repeated) + n.perBlock/4*time.Duration(n.store.served+n.store.repeated)
+	return n.perBlock*time.Duration(n.store.ingested-n.store.repeated) + n.perBlock/4*time.Duration(n.store.served+n.store.repeated) +
+		n.perID*time.Duration(n.store.ids.Scanned.Load())
 }
 
 func (n *node) startJob(job *links.Job) {
