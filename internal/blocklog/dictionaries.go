@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/pack"
@@ -31,6 +32,8 @@ type dictionaries struct {
 
 	saving sync.Mutex // held to write or remove files; guards saved
 	saved  map[pack.DictionaryID]bool
+
+	expected atomic.Pointer[pack.DictionaryID] // put, and not yet used
 }
 
 // recall returns a dictionary from memory. If it is not there, it keeps and returns the one given, which may be nil.
@@ -78,15 +81,15 @@ func (all *dictionaries) get(id pack.DictionaryID) (_ *pack.Dictionary, unread e
 }
 
 // save makes a dictionary durable, unless this process has already.
-func (all *dictionaries) save(d *pack.Dictionary) (first bool, err error) {
+func (all *dictionaries) save(d *pack.Dictionary) error {
 	all.saving.Lock()
 	defer all.saving.Unlock()
 	if all.saved[d.ID()] {
-		return false, nil
+		return nil
 	}
-	err = all.write(all.recall(d.ID(), d), func(string) {})
+	err := all.write(all.recall(d.ID(), d), func(string) {})
 	all.saved[d.ID()] = err == nil
-	return true, err
+	return err
 }
 
 // write writes each of a dictionary's files that is not as it should be. It needs saving.
@@ -109,8 +112,22 @@ func (l *Log) Dictionary(id pack.DictionaryID) (*pack.Dictionary, error) {
 	return l.dictionaries.get(id)
 }
 
-// PutDictionary has Dictionary return one, for as long as there is memory for it.
-func (l *Log) PutDictionary(d *pack.Dictionary) { l.dictionaries.recall(d.ID(), d) }
+// PutDictionary saves one that frames will soon need, so that Append need not wait for that. If none comes, it stays until the next is put.
+func (l *Log) PutDictionary(d *pack.Dictionary) error {
+	l.dictionaries.expected.Store(new(d.ID()))
+	return l.dictionaries.save(d)
+}
+
+// noteUse makes a dictionary the current one when it is first appended with, unless it is older. It needs mu.
+func (l *Log) noteUse(d *pack.Dictionary) {
+	if id := l.dictionaries.expected.Load(); id != nil && *id == d.ID() {
+		l.dictionaries.expected.CompareAndSwap(id, nil)
+	}
+	if !l.used[d.ID()] && d.NewerThan(l.current.Load()) {
+		l.useDictionary(d)
+	}
+	l.used[d.ID()] = true
+}
 
 // neededDictionaries returns those that the files need, in order of first use. It needs mu.
 func (l *Log) neededDictionaries() (ids []pack.DictionaryID) {
@@ -156,6 +173,9 @@ func (l *Log) sweepDictionaries() error {
 	all, needed := l.dictionaries, l.neededDictionaries()
 	all.saving.Lock()
 	defer all.saving.Unlock()
+	if id := all.expected.Load(); id != nil {
+		needed = append(needed, *id)
+	}
 	for id := range all.saved {
 		if !slices.Contains(needed, id) {
 			delete(all.saved, id)

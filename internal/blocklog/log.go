@@ -81,6 +81,7 @@ type Log struct {
 	torn       bool       // a failed write may have left bytes beyond the end
 	lastNumber uint32
 	salt       uint32
+	used       map[pack.DictionaryID]bool
 	buffer     []byte
 	codes      []pack.Code
 	spare      entry
@@ -262,10 +263,7 @@ func (l *Log) encode(b []byte, records []Record) ([]byte, error) {
 	}
 	l.codes = codesOf(l.codes, records)
 	defer clear(l.codes)
-	fresh, err := l.saveDictionaries(l.codes)
-	if fresh != nil && fresh.NewerThan(l.current.Load()) {
-		l.useDictionary(fresh)
-	}
+	err := l.saveDictionaries(l.codes, l.noteUse)
 	return appendEntries(b, records, l.codes), err
 }
 

@@ -18,7 +18,7 @@ func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}, salt: rand.Uint32()}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}, salt: rand.Uint32(), used: map[pack.DictionaryID]bool{}}
 	l.dictionaries = &dictionaries{fs: fs, dir: dir, saved: map[pack.DictionaryID]bool{}}
 	l.setSegments(nil)
 	if err := errors.Join(l.loadDropped(), l.openSegments()); err != nil {

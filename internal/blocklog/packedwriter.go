@@ -88,7 +88,7 @@ func (w *packedWriter) flush(workers int) (err error) {
 		addTo(w.sum, r, r.Payload != nil)
 	}
 	w.complete(workers)
-	if _, err := w.log.saveDictionaries(w.codes); err != nil {
+	if err := w.log.saveDictionaries(w.codes, func(*pack.Dictionary) {}); err != nil {
 		return err
 	}
 	start, offset := len(b), s.size.Load()
@@ -186,19 +186,17 @@ func appendEntries(b []byte, records []Record, codes []pack.Code) []byte {
 	return b
 }
 
-// saveDictionaries makes those of some codes durable. It returns the last that is new to this process, or nil.
-func (l *Log) saveDictionaries(codes []pack.Code) (fresh *pack.Dictionary, err error) {
+// saveDictionaries makes those of some codes durable, and then tells of each.
+func (l *Log) saveDictionaries(codes []pack.Code, saved func(*pack.Dictionary)) error {
 	var last *pack.Dictionary
 	for i := range codes {
-		d := codes[i].Dictionary()
-		if d == nil || d == last {
-			continue
-		} else if first, err := l.dictionaries.save(d); err != nil {
-			return nil, err
-		} else if first {
-			fresh = d
+		if d := codes[i].Dictionary(); d != nil && d != last {
+			if err := l.dictionaries.save(d); err != nil {
+				return err
+			}
+			saved(d)
+			last = d
 		}
-		last = d
 	}
-	return fresh, nil
+	return nil
 }

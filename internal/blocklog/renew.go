@@ -34,7 +34,7 @@ func (l *Log) PackingDictionary() *pack.Dictionary {
 
 func (l *Log) useDictionary(d *pack.Dictionary) {
 	if d != nil {
-		l.PutDictionary(d)
+		l.dictionaries.recall(d.ID(), d)
 	}
 	l.current.Store(d)
 	l.renewedAt.Store(l.Bytes())

@@ -20,8 +20,8 @@ func (s *Store) Dictionary(id pack.DictionaryID) *pack.Dictionary {
 	return d
 }
 
-// PutDictionary has Dictionary return one for a while. It is saved with the first claim that needs it.
-func (s *Store) PutDictionary(d *pack.Dictionary) { s.log.PutDictionary(d) }
+// PutDictionary saves one that claims will soon need. If the disk fails it, Dictionary still returns it for a while, and the writer tries again.
+func (s *Store) PutDictionary(d *pack.Dictionary) { _ = s.log.PutDictionary(d) }
 
 // PackingDictionary returns the newest that the store has, whoever made it, or nil. It never waits. A store that is asked
 // makes new ones as its log grows, so one node of a lab should ask.
