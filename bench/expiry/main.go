@@ -32,6 +32,8 @@ import (
 
 var topics = flag.Int("topics", 1, "how many sets of subjects the traffic goes through; with one, the hottest findings never end")
 
+var rest = flag.Duration("rest", 20*time.Second, "with -total, how long the lab is left to make its last drops")
+
 func main() {
 	log.SetFlags(0)
 	opts, policy, lab := load.Defaults(), client.Retention{}, load.Lab{}
@@ -123,14 +125,14 @@ func loadTopics(ctx context.Context, lab *load.Lab, opts load.Options) (worst *l
 
 // peaks is the most that any node had in a span of time.
 type peaks struct {
-	from                      time.Time
-	taken, held, disk, memory float64
+	from                                  time.Time
+	taken, held, disk, log, index, memory float64
 }
 
 // watch prints the peaks of each window, and returns those of the last.
 func watch(ctx context.Context, lab *load.Lab, window time.Duration) (last peaks) {
 	const looks = 16
-	fmt.Println("taken in    held  disk MB  memory MiB   (the most on any node, in each span)")
+	fmt.Println("taken in    held  disk MB  log MB  index MB  memory MiB   (the most on any node, in each span)")
 	for {
 		p := peaks{from: time.Now()}
 		for i := range looks {
@@ -141,22 +143,25 @@ func watch(ctx context.Context, lab *load.Lab, window time.Duration) (last peaks
 			}
 			for _, n := range lab.Nodes {
 				p.disk = max(p.disk, diskOf(lab, n))
+				p.log, p.index = max(p.log, sizeOf(dataOf(lab, n), "log")), max(p.index, sizeOf(dataOf(lab, n), "index"))
 			}
 			// A scrape costs a node more than a claim does, so they take turns.
 			if r, err := load.Scrape(ctx, http.DefaultClient, lab.Nodes[i%len(lab.Nodes)]); err == nil {
 				p.taken, p.held, p.memory = max(p.taken, r.Claims), max(p.held, r.Held), max(p.memory, r.Memory)
 			}
 		}
-		fmt.Printf("%8.0f %7.0f %8.1f %11.0f\n", p.taken, p.held, p.disk/1e6, p.memory/(1<<20))
+		fmt.Printf("%8.0f %7.0f %8.1f %7.1f %9.1f %11.0f\n", p.taken, p.held, p.disk/1e6, p.log/1e6, p.index/1e6, p.memory/(1<<20))
 		last = p
 	}
 }
 
 func dataOf(lab *load.Lab, n cluster.Node) string { return filepath.Join(lab.NodeDir(n), node.DataDir) }
 
-// diskOf passes over the files that go while it looks.
-func diskOf(lab *load.Lab, n cluster.Node) (bytes float64) {
-	_ = filepath.WalkDir(dataOf(lab, n), func(_ string, entry fs.DirEntry, err error) error {
+func diskOf(lab *load.Lab, n cluster.Node) float64 { return sizeOf(dataOf(lab, n)) }
+
+// sizeOf passes over the files that go while it looks.
+func sizeOf(path ...string) (bytes float64) {
+	_ = filepath.WalkDir(filepath.Join(path...), func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			if info, err := entry.Info(); err == nil {
 				bytes += float64(info.Size())
@@ -170,6 +175,9 @@ func diskOf(lab *load.Lab, n cluster.Node) (bytes float64) {
 // refill wipes a node, lets it fill, and has it verify what it holds.
 func refill(ctx context.Context, lab *load.Lab, policy client.Retention, last peaks) error {
 	n := lab.Nodes[0]
+	if policy.Total > 0 {
+		time.Sleep(*rest)
+	}
 	atRest := diskOf(lab, n)
 	if err := errors.Join(lab.Processes[0].Stop(), os.RemoveAll(dataOf(lab, n)), lab.Restart(ctx, 0)); err != nil {
 		return err

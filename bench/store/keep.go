@@ -31,6 +31,7 @@ var (
 	keep      = flag.Float64("keep", 0, "millions of claims to retain; the rest are collected, and no longer cited")
 	steps     = flag.Int("steps", 42, "with -keep, the steps in the time that a claim is kept")
 	keepCount = flag.Int("keep-count", 2, "with -keep, the count from which a finding stays")
+	total     = flag.Float64("total", 0, "with -keep, millions of claims to retain in all")
 	copyDir   = flag.String("copy", "", "with -keep, compare the disk at the end with a new store of the same claims, made in this folder")
 )
 
@@ -65,6 +66,7 @@ type keeper struct {
 func newKeeper(s *store.Store) *keeper {
 	step := max(time.Second, (time.Duration(kept()) * traffic.ClaimGap / time.Duration(*steps)).Round(time.Second))
 	policy := identity.Policy{Retention: identity.Retention{Claims: uint64(kept()), Step: step, KeepCount: uint32(*keepCount)}, Issued: 1}
+	policy.Bound = identity.Bound{Total: uint64(*total * 1e6)}.Normal()
 	return &keeper{store: s, collector: retention.NewCollector(s, query.New(s), func() identity.Policy { return policy }, slog.New(slog.DiscardHandler)), policy: policy}
 }
 

@@ -220,19 +220,31 @@ func (q *Queries) ShareReport(id claim.ID, report claim.Digest) (shared bool, er
 // AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.
 func (q *Queries) AnyRetraction(ids []claim.ID) (index int, err error) {
 	return Answer(context.Background(), q, func(v *View) (int, error) {
-		for i := 0; i < len(ids) && v.Tally.AnyRetracted(); i++ {
-			seq, held, err := v.SeqOf(&ids[i])
-			if err != nil {
-				return -1, err
-			} else if !held {
-				continue
-			}
-			if r, err := v.Index.Row(seq); err != nil || r.Kind == claim.Retract || r.Kind == claim.Resolve {
-				return i, err
-			}
+		if !v.Tally.AnyRetracted() {
+			return -1, nil
 		}
-		return -1, nil
+		return v.firstAccepted(ids, func(r tally.Row) (bool, error) { return r.Kind == claim.Retract || r.Kind == claim.Resolve, nil })
 	})
+}
+
+// firstAccepted returns the index of the first of some ids that is accepted and whose row is wanted, or -1.
+func (v *View) firstAccepted(ids []claim.ID, wanted func(tally.Row) (bool, error)) (int, error) {
+	for i := range ids {
+		seq, held, err := v.SeqOf(&ids[i])
+		if err != nil {
+			return -1, err
+		} else if !held {
+			continue
+		}
+		r, err := v.Index.Row(seq)
+		if err != nil {
+			return -1, err
+		}
+		if found, err := wanted(r); found || err != nil {
+			return i, err
+		}
+	}
+	return -1, nil
 }
 
 // HasFinding reports whether any accepted claim makes a statement.

@@ -22,6 +22,7 @@ type Agreement struct {
 
 	up       []*member
 	expiring bool // some node has a horizon
+	totalled bool // some node has a far horizon
 }
 
 // awaitAgreement waits, for Settle at most, until the nodes agree and their
@@ -79,6 +80,7 @@ func (r *run) agreement(ctx context.Context) Agreement {
 		a.up = append(a.up, r.nodes[i])
 		a.Agreed = a.Agreed && status.Digest == a.Digest && status.State == client.Ready
 		a.Pending, a.expiring = a.Pending+status.Pending, a.expiring || status.Horizon != nil
+		a.totalled = a.totalled || status.FarHorizon != nil
 	}
 	return a
 }
@@ -128,7 +130,9 @@ func (r *run) checkFindings(ctx context.Context, a Agreement) int {
 		checked.Add(1)
 		got := traffic.Tally{Count: reply.Count, Cited: reply.Cited, Claims: reply.Claims}
 		least, most := f.Bounds()
-		if a.expiring && got.Claims > 0 && f.Span() < r.Episode {
+		if a.totalled {
+			least, most = traffic.Tally{}, f.MostWithRunsForgotten()
+		} else if a.expiring && got.Claims > 0 && f.Span() < r.Episode {
 			least = traffic.Tally{Count: least.Count}
 		} else if a.expiring { // it may have gone whole, and been observed afresh
 			least = traffic.Tally{}

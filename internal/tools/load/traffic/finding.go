@@ -42,6 +42,11 @@ func (f *Finding) Bounds() (least, most Tally) {
 	return f.tally(j, surely), f.tally(j, possibly)
 }
 
+// MostWithRunsForgotten is the most of Bounds for a lab that may have dropped the original of any copy.
+func (f *Finding) MostWithRunsForgotten() Tally {
+	return f.tally(judge{answers: map[question]bool{}}, possibly)
+}
+
 func (f *Finding) tally(j judge, how certainty) Tally {
 	var standing, cited origins
 	claims := 0
