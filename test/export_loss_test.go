@@ -143,7 +143,7 @@ func TestNodesThatKnowOfNoLossDoNotReplaceABackup(t *testing.T) {
 	l.Stop(l.All()...)
 	for node := range l.Nodes {
 		l.Wipe(node)
-		if err := os.Remove(filepath.Join(l.DataDir(node), "..", "flushed")); err != nil {
+		if err := os.Remove(filepath.Join(l.DataDir(node), "..", "manifest")); err != nil {
 			t.Fatal(err)
 		}
 	}

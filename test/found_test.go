@@ -5,7 +5,6 @@ package test
 import (
 	"bytes"
 	"net/http"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -93,7 +92,6 @@ func TestAWipedLabIsFoundedOnlyAgain(t *testing.T) {
 	l := lab.Up(t, lab.Plan{Nodes: 1})
 	l.Stop(0)
 	l.Wipe(0)
-	must(t, os.Remove(filepath.Join(l.NodeDir(0), "flushed")))
 	l.Start(0)
 	wantUnfounded(t, l, 0)
 	wantFoundRefused(t, l, 0, filepath.Join(l.Dir, "authority.key"), "--again")

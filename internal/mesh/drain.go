@@ -51,7 +51,7 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 		return nil, err
 	}
 	// A peer could not tell a stranded record from a pending claim. The store hears that its loss is made up for with the next save.
-	for began := time.Now(); m.store.Lost() && !m.Status().Lost && time.Since(began) < saveWait && ctx.Err() == nil; {
+	for began := time.Now(); m.store.Manifest().Record().Lost && !m.Status().Lost && time.Since(began) < saveWait && ctx.Err() == nil; {
 		_ = pause.For(ctx, 10*time.Millisecond)
 	}
 	m.store.ExpireStranded(ctx)
@@ -85,7 +85,7 @@ func (m *Mesh) noteDrained() error {
 }
 
 // readDrained looks for the DrainedFile. A node that has been given a new key and its old store is meant to stay.
-func (f *stateFiles) readDrained(rekeyed bool) {
+func (f *savedState) readDrained(rekeyed bool) {
 	f.Drained = cmp.Or(f.Drained, new(atomic.Bool))
 	path := filepath.Join(f.DataDir, DrainedFile)
 	if rekeyed && f.FS.Remove(path) == nil {
@@ -98,7 +98,7 @@ func (f *stateFiles) readDrained(rekeyed bool) {
 }
 
 // markDrained writes the DrainedFile, if that is due. It is empty, so that a full disk takes it.
-func (f *stateFiles) markDrained() (err error) {
+func (f *savedState) markDrained() (err error) {
 	if f.Drained.Load() && !f.marked {
 		err = disk.WriteAtomic(f.FS, filepath.Join(f.DataDir, DrainedFile), nil)
 		f.marked = err == nil

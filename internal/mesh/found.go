@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 )
 
 // AwaitFoundFile, in a founder's folder, has it wait for Found however young the lab is.
@@ -30,19 +31,10 @@ func (m *Mesh) Found(again bool) (waited bool, err error) {
 	if m.state.ranBefore && !again {
 		return false, ErrFounded
 	}
-	if err := m.state.found(); err != nil {
+	if err := m.store.Remember(func(r *manifest.Record) { r.Lost, r.Node.Blank = false, false }); err != nil {
 		return false, err
 	}
 	m.log.Info("the operator has said that this node lacks nothing that the lab can get back")
 	m.input(m.machine.Found)
 	return true, nil
-}
-
-// found flushes the store, and writes down that the disk is neither blank nor lost.
-func (f *stateFiles) found() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	state := f.last
-	state.Blank, state.Lost = false, false
-	return f.saveLocked(state)
 }

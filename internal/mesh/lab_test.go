@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/retention"
@@ -121,13 +122,18 @@ func (n *node) start(assumeReady bool) {
 
 func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
 
+func (n *node) storeOptions() store.Options {
+	kept := manifest.Options{Dir: n.dir, Start: StartOf(n.dir, n.registry.View(), n.key.Name(), false)}
+	return store.Options{Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, Manifest: kept}
+}
+
 func (n *node) restart(assumeReady bool) {
 	l := n.lab
 	if n.registry == nil {
 		n.registry = l.Registry()
 	}
 	var err error
-	n.store, err = store.Open(store.Options{Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes})
+	n.store, err = store.Open(n.storeOptions())
 	l.must(err)
 	l.t.Cleanup(n.stop) // before its folder is removed
 	n.registry.OnChange(n.store.SignersChanged)

@@ -19,6 +19,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/links"
@@ -34,18 +35,12 @@ type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
 	Stats() store.Stats
-	Lost() bool
-	SetLost(bool)
+	Manifest() *manifest.Manifest
+	Remember(change func(*manifest.Record)) error
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	ExpireStranded(ctx context.Context)
-	Flushed() uint64
-	Stamp(position uint64) (uint64, error)
-	Renumbered(position, stamp uint64) (now uint64, found bool)
-	Holds(position, stamp uint64) bool
-	Doubt() error
 	AcceptedBy(then time.Time, ids []claim.ID) []bool
-	DoubtRecorded()
 }
 
 // Config is what a Mesh is made from.
@@ -56,7 +51,7 @@ type Config struct {
 	Self      *identity.NodeKey
 	// Listen is the host and port for peers. A node that listens on a loopback address also dials from it.
 	Listen string
-	// Dir is the node's folder, and DataDir the store's, which is on FS. Each gets a small file.
+	// Dir is the node's folder, and DataDir the store's, which is on FS.
 	Dir, DataDir string
 	FS           disk.FS
 	// AssumeReady makes the node ready at once, whatever it may be missing.
@@ -84,7 +79,7 @@ type Mesh struct {
 	cut      func() retention.Cut
 	registry *identity.Registry
 	self     *identity.NodeKey
-	state    *stateFiles
+	state    *savedState
 	tls      *identity.TLS
 	listener net.Listener
 	dialer   *dialer

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -164,15 +164,15 @@ func TestADiskIsJudgedAtEachStart(t *testing.T) {
 			return errors.Join(os.RemoveAll(n.dataDir()), os.Rename(earlier, n.dataDir()))
 		}, false},
 		"only the log put back": {func(n *node, earlier string) error {
-			err := os.Rename(filepath.Join(n.dataDir(), StateFile), filepath.Join(earlier, StateFile))
+			err := os.Rename(filepath.Join(n.dataDir(), manifest.Name), filepath.Join(earlier, manifest.Name))
 			return errors.Join(err, os.RemoveAll(n.dataDir()), os.Rename(earlier, n.dataDir()))
 		}, false},
 		"from the first release": {func(n *node, _ string) error {
-			return errors.Join(os.Remove(filepath.Join(n.dataDir(), StateFile)), os.Remove(filepath.Join(n.dir, StateFile)))
+			return errors.Join(os.Remove(filepath.Join(n.dataDir(), manifest.Name)), os.Remove(filepath.Join(n.dir, manifest.Name)))
 		}, true},
 		"a damaged file": {func(n *node, _ string) error {
-			err := os.WriteFile(filepath.Join(n.dataDir(), StateFile), []byte("{}\n00000000\n"), 0o600)
-			if err == nil && VerifyState(disk.OS, n.dir, n.dataDir(), nil) == nil {
+			err := os.WriteFile(filepath.Join(n.dataDir(), manifest.Name), []byte("noise"), 0o600)
+			if report, _ := store.Verify(t.Context(), n.storeOptions(), nil); err == nil && len(report.Problems) == 0 {
 				err = errors.New("verify finds no damage")
 			}
 			return err

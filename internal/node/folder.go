@@ -18,6 +18,9 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/migrate"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -36,8 +39,6 @@ const (
 	OperatorTokenFile = "operator.token"
 	// lockFile is locked, like the folder itself, by the process that uses it, and holds the node's pid.
 	lockFile = "lock"
-	// receiptFile is the store's Receipt.
-	receiptFile = "flushed"
 )
 
 // folder is a node's folder, locked and read.
@@ -156,9 +157,15 @@ func (f *folder) close() (err error) {
 	return err
 }
 
-func (f *folder) storeOptions(fsys disk.FS, log *slog.Logger) store.Options {
+// former returns the folder as earlier releases see it.
+func (f *folder) former(fsys disk.FS) *migrate.Folder {
+	return migrate.New(fsys, f.dir, filepath.Join(f.dir, DataDir))
+}
+
+func (f *folder) storeOptions(fsys disk.FS, former *migrate.Folder, moved bool, log *slog.Logger) store.Options {
 	return store.Options{
 		FS: fsys, Dir: filepath.Join(f.dir, DataDir), Node: f.key.Name(), Signers: f.registry, Log: log, KeepPlain: f.keepsPlain,
-		Receipt: filepath.Join(f.dir, receiptFile), PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
+		Manifest:     manifest.Options{Dir: f.dir, Former: former, Start: mesh.StartOf(f.dir, f.registry.View(), f.key.Name(), moved)},
+		PendingBytes: f.settings.PendingBytes, PendingBytesPerAgent: f.settings.PendingBytesPerAgent,
 	}
 }

@@ -52,11 +52,11 @@ func TestVerifyFindsALossEachTimeAndChangesNothing(t *testing.T) {
 		}
 	}
 	for name, lose := range map[string]func(dir string) error{
-		"half of the log":           func(dir string) error { return os.Truncate(filepath.Join(dir, "data/log/00000001.log"), 60) },
-		"the log and the index":     remove("data/log", "data/index", "lock"),
-		"the same, with no receipt": remove("data/log", "data/index", "flushed"),
-		"the store":                 remove("data"),
-		"an agent's key":            func(dir string) error { return os.WriteFile(filepath.Join(dir, "agents/a.key"), []byte("x"), 0o600) },
+		"half of the log":                      func(dir string) error { return os.Truncate(filepath.Join(dir, "data/log/00000001.log"), 60) },
+		"the log and the index":                remove("data/log", "data/index", "lock"),
+		"the same, with no manifest beside it": remove("data/log", "data/index", "manifest"),
+		"the store":                            remove("data"),
+		"an agent's key":                       func(dir string) error { return os.WriteFile(filepath.Join(dir, "agents/a.key"), []byte("x"), 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := filled(t)

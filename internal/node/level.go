@@ -3,11 +3,9 @@ package node
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/release"
-	"tallowreach.example/echomem/internal/store"
 )
 
 // ErrTooOld means that this release does not know the feature level of a node's store or of its lab.
@@ -37,15 +35,15 @@ func (f *folder) checkRecords() error {
 func (n *node) markStore() error {
 	n.marking.Lock()
 	defer n.marking.Unlock()
-	dir, level := filepath.Join(n.dir, DataDir), n.registry.View().Level()
-	marked, err := store.LevelOf(n.FS, dir)
+	level := n.registry.View().Level()
+	marked, err := n.migration.Level()
 	if err == nil || errors.Is(err, blocklog.ErrDamaged) {
 		err = checkLevel(max(marked, level))
 	}
 	if err != nil {
 		return err
 	} else if marked < level {
-		if err := store.SetLevel(n.FS, dir, level); err != nil {
+		if err := n.migration.SetLevel(level); err != nil {
 			return fmt.Errorf("marking the store as of feature level %d: %w", level, err)
 		}
 	}

@@ -21,7 +21,9 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/migrate"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -65,7 +67,8 @@ type node struct {
 	gate          *gate
 	allowances    *limit.Allowances
 
-	marking sync.Mutex // held by markStore
+	migration *migrate.Folder
+	marking   sync.Mutex // held by markStore
 
 	drained     atomic.Bool // as in mesh.Config
 	reopens     uint64
@@ -86,6 +89,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
+	n.migration = n.former(n.FS)
 	if err := n.judgeRecords(); err != nil {
 		return err
 	}
@@ -152,7 +156,12 @@ func Run(ctx context.Context, options Options) (err error) {
 // judgeRecords refuses a node that has lost records, and knows of no peer from which to learn them again.
 func (n *node) judgeRecords() error {
 	view := n.registry.View()
-	err := mesh.CheckRecords(disk.ReadOnly, n.dir, filepath.Join(n.dir, DataDir), view, n.key.Name())
+	o := n.storeOptions(disk.ReadOnly, n.former(disk.ReadOnly), false, n.Log)
+	kept, err := manifest.Open(o.FS, o.Dir, o.Manifest)
+	if err != nil {
+		return err
+	}
+	err = kept.Found().CheckRecords(o.Manifest.Start)
 	if err == nil || n.AssumeReady || slices.ContainsFunc(view.Roster(), func(peer identity.Node) bool { return peer.Name != n.key.Name() }) {
 		return nil
 	}
@@ -169,7 +178,7 @@ type parts struct {
 func (n *node) open(ctx context.Context) (*parts, error) {
 	n.cores.widen()
 	started := time.Now()
-	options := n.storeOptions(n.FS, n.Log)
+	options := n.storeOptions(n.FS, n.migration, n.Moved && n.reopens == 0, n.Log)
 	options.Abort, options.Widen = ctx.Done(), n.cores.widen
 	// A disk that takes no mark takes no claim either, and upkeep tries again.
 	if err := n.markStore(); err != nil && !disk.IsUnwritable(err) {
@@ -186,7 +195,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	s.SignersChanged() // for any record that came while the store opened
 	m, err := mesh.Start(mesh.Config{
 		Store: s, Collector: collector, Registry: n.registry, Self: n.key, Listen: n.settings.Listen,
-		AssumeReady: n.AssumeReady && n.reopens == 0, Moved: n.Moved && n.reopens == 0, NoTree: n.NoTree, Certificate: n.tls.warning, Log: n.Log,
+		AssumeReady: n.AssumeReady && n.reopens == 0, Moved: options.Manifest.Start.Moved, NoTree: n.NoTree, Certificate: n.tls.warning, Log: n.Log,
 		Dir: n.dir, DataDir: options.Dir, FS: n.FS, Compress: n.settings.Compress, Drained: &n.drained, FormerAddress: n.formerAddress,
 	})
 	if err != nil {

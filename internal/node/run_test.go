@@ -97,7 +97,7 @@ func TestAssumeReadyDoesNotOutliveAFailedStore(t *testing.T) {
 	lab, fsys, ctx := newLab(t, 3), disktest.New(), t.Context()
 	var failOnce atomic.Bool
 	fsys.SetHook(func(op disktest.Op) error {
-		if op.Kind == disktest.Sync && strings.HasSuffix(op.Path, ".log") && failOnce.Swap(false) { // and not mesh.state, which is saved meanwhile
+		if op.Kind == disktest.Sync && strings.HasSuffix(op.Path, ".log") && failOnce.Swap(false) { // and not the manifest, which is saved meanwhile
 			return syscall.EIO
 		}
 		return nil

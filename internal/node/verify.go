@@ -10,7 +10,6 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -27,22 +26,20 @@ func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(don
 	if err := f.registry.Verify(); err != nil {
 		return report, err
 	}
-	options := f.storeOptions(disk.ReadOnly, log)
+	former := f.former(disk.ReadOnly)
+	options := f.storeOptions(disk.ReadOnly, former, false, log)
 	if _, err := os.Stat(options.Dir); err != nil {
 		return report, fmt.Errorf("the node has no store: %w", err)
 	}
-	level, unmarked := store.LevelOf(options.FS, options.Dir)
+	level, unmarked := former.Level()
 	if err := checkLevel(level); err != nil {
 		return report, err
 	}
-	problems := []error{
-		mesh.CheckRecords(options.FS, f.dir, options.Dir, f.registry.View(), f.key.Name()),
-		identity.OpenKeyring(filepath.Join(f.dir, AgentsDir), f.registry, f.key.Name()).Reload(),
-	}
+	problems := []error{identity.OpenKeyring(filepath.Join(f.dir, AgentsDir), f.registry, f.key.Name()).Reload()}
 	if unmarked != nil {
 		problems = append(problems, fmt.Errorf("%w; the next start writes it again", unmarked))
 	}
-	report, err = store.Verify(ctx, options, progress, func(s *store.Store) error { return mesh.VerifyState(options.FS, f.dir, options.Dir, s) })
+	report, err = store.Verify(ctx, options, progress)
 	for _, problem := range problems {
 		if problem != nil {
 			report.Problems = append(report.Problems, problem.Error())

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/node"
 )
 
@@ -17,7 +16,7 @@ import (
 func TestVerifyPassesAStoreWhoseSavedPositionHasExpired(t *testing.T) {
 	eachRecording(t, "collected", func(r release) {
 		for _, dir := range []string{r.nodeDir(), filepath.Join(r.nodeDir(), node.DataDir)} {
-			path := filepath.Join(dir, mesh.StateFile)
+			path := filepath.Join(dir, "mesh.state")
 			content, err := os.ReadFile(path)
 			r.must(err)
 			line, _, _ := strings.Cut(string(content), "\n")

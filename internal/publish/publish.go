@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,8 +40,6 @@ type Config struct {
 	Registry *identity.Registry
 	Keyring  *identity.Keyring
 	Mesh     Mesh
-	// Dir is where it remembers how it has corrected times.
-	Dir string
 	// Horizon returns the clock before which claims may have expired here, LabHorizon that for any node that this one
 	// has heard of, and Reach that for any at all.
 	Horizon, LabHorizon, Reach func() uint64
@@ -68,7 +65,7 @@ type Publisher struct {
 func New(c Config) *Publisher {
 	p := &Publisher{
 		Config: c, started: time.Now(), reading: semaphore.NewWeighted(2),
-		underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{path: filepath.Join(c.Dir, correctionsFile)},
+		underway: underway{requests: map[claim.ID]*attempts{}}, corrections: corrections{kept: c.Store.Manifest()},
 	}
 	p.lostUntil.Store(time.Now().UnixMicro())
 	return p

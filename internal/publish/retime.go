@@ -1,12 +1,11 @@
 package publish
 
 import (
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
 
-	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 )
 
 // A default time may have been read from this machine's clock while that was wrong. Whether it was can only be guessed, and
@@ -19,30 +18,19 @@ type Timing struct {
 	Error time.Duration
 }
 
-// corrections are the latest that were made to times. They are kept on disk, since a restart can change the guess too.
+// corrections are the latest that were made to times. They are kept in the manifest, since a restart can change the guess too.
 type corrections struct {
-	path string
-	read sync.Once
+	kept *manifest.Manifest
 	mu   sync.Mutex
-	made []correction
 }
 
-// A correction covers all the given times that it was made to, and some more, so that it is seldom written.
-type correction struct {
-	By       time.Duration
-	From, To uint64
-}
+// A correction covers all the given times that it was made to, and correctionMargin more, so that it is seldom written.
+const mostCorrections, correctionMargin = 64, uint64(time.Hour / time.Microsecond)
 
-const correctionsFile, mostCorrections, correctionMargin = "corrections", 64, uint64(time.Hour / time.Microsecond)
-
-func (c correction) covers(given uint64) bool { return c.From <= given && given <= c.To }
+func covers(c manifest.Correction, given uint64) bool { return c.From <= given && given <= c.To }
 
 // otherTimes notes a draft's correction, and returns the other times that an earlier attempt of it may have been given.
 func (c *corrections) otherTimes(r *Draft) (times []uint64, err error) {
-	c.read.Do(func() { // without the file there are none, which is the best that is known
-		data, _ := disk.ReadFile(disk.OS, c.path)
-		_ = json.Unmarshal(data, &c.made)
-	})
 	given := r.Timing.Given
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -51,8 +39,8 @@ func (c *corrections) otherTimes(r *Draft) (times []uint64, err error) {
 	} else if r.Timing.Error != 0 {
 		times = append(times, given-uint64(r.Timing.Error.Microseconds()))
 	}
-	for _, made := range c.made {
-		if at := given - uint64(made.By.Microseconds()); at != r.At && made.covers(given) && !slices.Contains(times, at) {
+	for _, made := range c.kept.Record().Corrections {
+		if at := given - uint64(made.By.Microseconds()); at != r.At && covers(made, given) && !slices.Contains(times, at) {
 			times = append(times, at)
 		}
 	}
@@ -60,23 +48,16 @@ func (c *corrections) otherTimes(r *Draft) (times []uint64, err error) {
 }
 
 func (c *corrections) note(by time.Duration, given uint64) error {
-	next := correction{by, given - min(given, correctionMargin), given + correctionMargin}
-	made := slices.Clone(c.made)
-	if i := slices.IndexFunc(made, func(old correction) bool { return old.By == by }); i >= 0 && made[i].covers(given) {
+	next := manifest.Correction{By: by, From: given - min(given, correctionMargin), To: given + correctionMargin}
+	made := slices.Clone(c.kept.Record().Corrections)
+	if i := slices.IndexFunc(made, func(old manifest.Correction) bool { return old.By == by }); i >= 0 && covers(made[i], given) {
 		return nil
 	} else if i >= 0 {
 		next.From, next.To = min(next.From, made[i].From), max(next.To, made[i].To)
 		made = slices.Delete(made, i, i+1)
 	}
 	made = slices.Insert(made[:min(len(made), mostCorrections-1)], 0, next)
-	data, err := json.Marshal(made)
-	if err == nil {
-		err = disk.WriteAtomic(disk.OS, c.path, data)
-	}
-	if err == nil {
-		c.made = made
-	}
-	return err
+	return c.kept.Update(func(r *manifest.Record) { r.Corrections = made })
 }
 
 // retime gives a draft the time of an earlier attempt, if there was one.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -59,23 +60,33 @@ func page[T interface{ Size() int }](
 			}
 		}
 		if full {
-			cursor = Token(v.Head, slices.Clone(key)) + "." + hex.EncodeToString(v.opening)
+			cursor = Token(v.Head, slices.Clone(key)) + "." + hex.EncodeToString(v.opening) + v.baseSuffix()
 		}
 		return !full
 	})
 	return items, cursor, cmp.Or(err, listErr)
 }
 
+// baseSuffix ends the cursors of an index that was built after a drop.
+func (v *View) baseSuffix() string {
+	if v.Base == 0 {
+		return ""
+	}
+	return "." + strconv.FormatUint(v.Base, 16)
+}
+
 func pageLimit(limit int) int { return cmp.Or(max(limit, 0), defaultLimit) }
 
-// parseCursor returns a cursor's mark and key. Keys hold seqs, so a cursor is good only in the history that gave it.
+// parseCursor returns a cursor's mark and key. Keys hold seqs, so a cursor is good only in the history that gave it, and under the same Base.
 func (v *View) parseCursor(cursor string) (m ledger.Mark, key []byte, err error) {
 	if cursor == "" {
 		return m, nil, nil
 	}
 	cursor, opening, _ := strings.Cut(cursor, ".")
+	opening, sameBase := strings.CutSuffix(opening, v.baseSuffix())
 	m, key, err = v.parseToken(cursor)
 	switch {
+	case !sameBase || strings.Contains(opening, "."):
 	case !errors.Is(err, ErrGone):
 		return m, key, err
 	case v.Overtaken(m) && opening == hex.EncodeToString(v.opening): // its claim has expired, but seqs change only as a store opens

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 )
@@ -57,10 +58,11 @@ func (s *Store) Writable() error { return cmp.Or(s.Err(), s.Unwritable()) }
 
 // health is whether a store can be trusted, and whether it can write.
 type health struct {
-	fs      disk.FS
-	dir     string
-	log     *slog.Logger
-	changed func()
+	fs       disk.FS
+	dir      string
+	log      *slog.Logger
+	changed  func()
+	manifest *manifest.Manifest
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -84,9 +86,9 @@ type health struct {
 	probing sync.Mutex
 }
 
-func newHealth(o Options, changed func(), logBytes func() int64, indexBytes func() (written, owed int64)) *health {
+func newHealth(o Options, m *manifest.Manifest, changed func(), logBytes func() int64, indexBytes func() (written, owed int64)) *health {
 	return &health{
-		fs: o.FS, dir: o.Dir, log: o.Log, changed: changed, logBytes: logBytes, indexBytes: indexBytes,
+		fs: o.FS, dir: o.Dir, log: o.Log, manifest: m, changed: changed, logBytes: logBytes, indexBytes: indexBytes,
 		failed: make(chan struct{}), wantProbe: make(chan struct{}, 1),
 	}
 }

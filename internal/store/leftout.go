@@ -3,45 +3,32 @@ package store
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 )
 
 // A record is left out if it is sound, but damage took an ancestor and the pool had no room for it or was purged. It is then in the log
 // alone, where no peer and no handover finds it.
 //
-// Invariant: leftOutFile exists from before the index passes over such a record until every one has been taken again.
-const leftOutFile = "left-out"
+// Invariant: the manifest has LeftOut from before the index passes over such a record until every one has been taken again.
 
 var errPurgedMeanwhile = errors.New("the pool was purged while the log was being read")
 
 // LeftOut returns 0 if no record is left out, and otherwise about how many are.
 func (s *Store) LeftOut() uint64 { return s.leftOut.Load() }
 
-func (s *Store) leftOutPath() string { return filepath.Join(s.options.Dir, leftOutFile) }
-
-func (s *Store) loadLeftOut() error {
-	_, err := disk.ReadFile(s.options.FS, s.leftOutPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	s.leftOut.Store(1)
-	return err
-}
-
-// leaveOut notes one more record. A disk that has no room for an empty file has none for the index either.
+// leaveOut notes one more record. A disk that refuses the manifest takes no index either.
 func (s *Store) leaveOut() error {
 	s.marking.Lock()
 	defer s.marking.Unlock()
 	if s.leftOut.Add(1) > 1 {
 		return nil
 	}
-	if err := disk.WriteAtomic(s.options.FS, s.leftOutPath(), nil); !disk.IsUnwritable(err) {
+	if err := s.manifest.Update(func(r *manifest.Record) { r.LeftOut = true }); !disk.IsUnwritable(err) {
 		return err
 	}
 	return nil
@@ -49,7 +36,7 @@ func (s *Store) leaveOut() error {
 
 // leaveOutPurged runs a purge. While the store lacks claims that it had, their descendants may be among those purged.
 func (s *Store) leaveOutPurged(purge func() error) error {
-	if !s.mayLackAncestors() {
+	if !s.manifest.Record().Orphaned {
 		return purge()
 	} else if err := s.leaveOut(); err != nil {
 		return err
@@ -98,7 +85,7 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	if s.LeftOut() != atStart {
 		return errPurgedMeanwhile
 	} else if left == 0 {
-		if err := s.options.FS.Remove(s.leftOutPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.manifest.Update(func(r *manifest.Record) { r.LeftOut = false }); err != nil {
 			return err
 		}
 	}

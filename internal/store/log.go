@@ -27,50 +27,6 @@ func (s *Store) Flushed() uint64 { return s.flushed.Load() }
 // Released gets a value when claims from the pool have been accepted outside any call of Ingest.
 func (s *Store) Released() <-chan struct{} { return s.released }
 
-// Stamp stands for the history before a position. Another disk, or this one after it has lost claims, gives another.
-func (s *Store) Stamp(position uint64) (stamp uint64, err error) {
-	err = s.readLedger(func(r ledger.Reader) error {
-		if !r.HasMark(position) {
-			return ErrNoSuchPosition
-		}
-		m, err := r.MarkAt(position)
-		stamp = uint64(m.Stamp)
-		return err
-	})
-	return stamp, err
-}
-
-// renumberedWithin is how far from the head findAfterUpgrade looks. A stamp has 32 bits, so another history passes once in 65,536 times.
-const renumberedWithin = 1 << 16
-
-// Renumbered returns where a position with this Stamp is after a rebuild, or a lower one. A rebuild gives no numbers to the claims
-// that were dropped, which lowers it. So does damage, and so it is found only if the receipt shows that nothing was lost, or during
-// a sound upgrade if the position is recent.
-func (s *Store) Renumbered(position, stamp uint64) (now uint64, found bool) {
-	if r := s.receipts.atOpen; r != nil && r.Renumbered.Shift > 0 {
-		now = position - min(position, r.Renumbered.Shift)
-		return now, position <= r.Renumbered.Former || s.passes(now, stamp)
-	}
-	return s.findAfterUpgrade(position, stamp)
-}
-
-func (s *Store) findAfterUpgrade(position, stamp uint64) (now uint64, found bool) {
-	if !s.upgrade.sound.Load() {
-		return 0, false
-	}
-	_ = s.readLedger(func(r ledger.Reader) error { // what cannot be read is not found
-		head := r.Head.Claims
-		for now = min(position, head); now > 0 && head-now < renumberedWithin; now-- {
-			m, err := r.MarkAt(now)
-			if found = err == nil && r.HasMark(now) && uint64(m.Stamp) == stamp; found || err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return now, found
-}
-
 // ReadLog appends the held blocks between two positions, each as its payload's length
 // in a varint, its payload and its signature.
 func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {

@@ -68,10 +68,12 @@ func TestRunsGiveEachClaimOnceParentsFirstUnderItsSource(t *testing.T) {
 func TestFlushedPositionsAndStampsSurviveAndOthersDoNot(t *testing.T) {
 	w, fs := newWorld(t, 1, 5), disktest.New()
 	s := open(t, Options{FS: fs, Dir: "data", Signers: w})
-	stamp := func(s *Store, position uint64) uint64 {
-		stamp, err := s.Stamp(position)
+	stamp := func(s *Store, position uint64) uint32 {
+		p, unpin := s.Pin()
+		defer unpin()
+		mark, err := p.Ledger.MarkAt(position)
 		must(t, err)
-		return stamp
+		return mark.Stamp
 	}
 	ingest(t, s, w.grow(20)...)
 	must(t, s.Sync())

@@ -15,10 +15,12 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/ranges"
+	"tallowreach.example/echomem/internal/store/recovery"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -51,7 +53,7 @@ func Open(o Options) (*Store, error) {
 	}
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
 	err = s.Sync()
-	s.openReceipt(err == nil)
+	s.judge(err == nil)
 	if err == nil && poolHasGap {
 		err = s.compactPool(context.Background())
 	}
@@ -63,7 +65,7 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) })
-	s.workers.Go(func() { s.receipts.keepFlushed(ctx) })
+	s.workers.Go(func() { s.manifest.KeepFlushed(ctx) })
 	if err := s.takeBackHidden(ctx); err != nil { // before anything is reclaimed
 		return nil, errors.Join(err, s.Close())
 	}
@@ -90,11 +92,8 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 	o.PendingBytes = cmp.Or(o.PendingBytes, defaultPendingBytes)
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
-	u := resumeUpgrade(&o)
-	reportDamage := func(problem string) { u.end(); report(problem) }
-	if s, poolHasGap, err = load(o, u, reportDamage); needsRebuild(err) {
+	if s, poolHasGap, err = load(o, report); needsRebuild(err) {
 		if errors.Is(err, index.ErrOtherFormat) {
-			u.begin()
 			o.Log.Info("the index has another release's format, and is being rebuilt from the log")
 		} else {
 			report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
@@ -102,17 +101,20 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 		if err := removeIndex(o); err != nil {
 			return nil, false, err
 		}
-		s, poolHasGap, err = load(o, u, reportDamage)
+		s, poolHasGap, err = load(o, report)
 	}
 	return s, poolHasGap, err
 }
 
 func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.Dir, indexDir)) }
 
-func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
-	s := &Store{options: o, upgrade: u, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
+func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
+	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 	s.stranded.busy, s.stranded.wanted = semaphore.NewWeighted(1), make(chan struct{}, 1)
-	s.pulled, s.receipts = s.Stream(), readReceipts(&o)
+	s.pulled = s.Stream()
+	if s.manifest, err = manifest.Open(o.FS, o.Dir, o.Manifest); err != nil {
+		return nil, false, err
+	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.closeFiles())
@@ -136,14 +138,15 @@ func load(o Options, u *upgrade, report func(problem string)) (_ *Store, poolHas
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.openReserve() // the store opens all the same
 	defer s.writer.tally.Replayed()
-	if err := s.loadLeftOut(); err != nil {
-		return nil, false, err
+	if s.manifest.Record().LeftOut {
+		s.leftOut.Store(1)
 	}
 	s.warm()
 	if err := s.replay(report); err != nil {
 		return nil, false, err
 	}
-	return s, poolHasGap, s.renumberReceipt()
+	s.atOpen.Pending = uint64(s.pool.Size().Blocks)
+	return s, poolHasGap, s.readLedger(func(l ledger.Reader) error { return recovery.Compare(l.State, s.log, s.manifest.Found(), &s.atOpen) })
 }
 
 var (
@@ -179,11 +182,11 @@ func (s *Store) assemble() error {
 	if err != nil {
 		return err
 	}
-	s.health = newHealth(*o, s.changes.signal, s.logBytes, s.indexBytes)
+	s.health = newHealth(*o, s.manifest, s.changes.signal, s.logBytes, s.indexBytes)
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,
-		generation: h.Generation, leaveOut: s.leaveOut, receipts: s.receipts,
+		generation: h.Generation, leaveOut: s.leaveOut,
 	}
 	s.db.KeepFree = s.health.headroom
 	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {
@@ -216,7 +219,7 @@ func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {
 	if meta := s.db.Meta(); len(meta) > 0 {
 		return parseHead(meta)
 	}
-	first := s.options.firstSeq
+	first := cmp.Or(recovery.FirstSeq(s.log, s.manifest.Found()), s.options.firstSeq)
 	for _, spec := range indexColumns {
 		if spec.Row > 0 {
 			s.db.Column(spec.Name).StartAt(first * uint64(spec.Row))
@@ -224,7 +227,7 @@ func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {
 			s.db.Column(spec.Name).StartAt(s.options.firstOffset)
 		}
 	}
-	return head{Extent: ledger.Extent{Head: Mark{Claims: first}, Dropped: first, Whole: first}, Folded: first, Generation: first, LogSerial: s.log.Serial()}, nil, nil
+	return head{Extent: ledger.Extent{Head: Mark{Claims: first}, Dropped: first, Whole: first, Base: first}, Folded: first, Generation: first, LogSerial: s.log.Serial()}, nil, nil
 }
 
 // Close stops the store. A sound one is flushed, so that it opens at once. A
@@ -255,7 +258,7 @@ func (s *Store) close() error {
 
 func (s *Store) closeFiles() (err error) {
 	s.closeArrivals()
-	s.receipts.close()
+	s.manifest.Close()
 	if s.db != nil {
 		err = s.db.Close()
 	}

@@ -13,7 +13,9 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/recovery"
 )
 
 // ErrUnknownRecord means that a log holds a sound record which this program cannot read.
@@ -26,11 +28,11 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 	if err := s.poolLog.Recover(0); err != nil {
 		return false, err
 	}
-	if r := s.receipts.atOpen; r != nil && !s.poolLog.Holds(r.Pool) {
-		hasGap, s.poolLoss = true, errPoolLost
-		report(errPoolLost.Error())
+	if recovery.PoolLacks(s.poolLog, s.manifest.Found()) {
+		hasGap, s.atOpen.PoolLost = true, true
+		report(manifest.ErrPoolLost.Error())
 	}
-	reportLoss := s.unlessTorn(s.poolLog, func(problem string) { s.poolLoss = errPoolLost; report(problem) })
+	reportLoss := s.unlessTorn(s.poolLog, func(problem string) { s.atOpen.PoolLost = true; report(problem) })
 	reportGap := func(problem string, at blocklog.Position) {
 		hasGap = true
 		reportLoss(problem, at)
@@ -78,7 +80,7 @@ func (s *Store) replay(report func(problem string)) error {
 	if err = cmp.Or(err, s.Err()); err == nil {
 		s.writer.betweenTurns(func(w *writer) { w.replaying.Store(false) })
 	}
-	s.passedOver = damaged
+	s.atOpen.LogDamaged = damaged
 	if r.leftOut > 0 {
 		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; they come back when that one does, "+
 			"and if no peer has it, raise the pool's budgets and remove %s", r.leftOut, filepath.Join(s.options.Dir, indexDir)))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -26,9 +27,6 @@ const (
 
 	// mostInFlight is more than the claims that a lab has accepted and a node in step has yet to take, with their index.
 	mostInFlight = 64 << 20
-
-	// crowdedName is an empty file that exists while the store is crowded, so that a restart does not hide that.
-	crowdedName = "crowded"
 
 	probeName = "probe.tmp"
 	// probeBytes is more than the writer appends at once.
@@ -57,22 +55,19 @@ func (h *health) measureRoom() (crowded bool) {
 	return crowded
 }
 
-// setCrowded passes over errors: a disk with no room for an empty file is full anyway, and one that is left costs a measurement.
+// setCrowded has the manifest say so, so that a restart does not hide it. Its error is passed over: the next claim measures the room again.
 func (h *health) setCrowded(crowded bool) {
 	h.crowding.Lock()
 	defer h.crowding.Unlock()
 	h.crowded.Store(crowded)
-	path := filepath.Join(h.dir, crowdedName)
-	if crowded {
-		_ = disk.WriteAtomic(h.fs, path, nil)
-	} else {
-		_ = h.fs.Remove(path)
+	if h.manifest.Record().Crowded != crowded {
+		_ = h.manifest.Update(func(r *manifest.Record) { r.Crowded = crowded })
 	}
 }
 
 // recallCrowded measures the room of a store that was crowded when it last ran.
 func (h *health) recallCrowded() {
-	if names, _ := h.fs.List(h.dir); slices.Contains(names, crowdedName) {
+	if h.manifest.Record().Crowded {
 		h.crowded.Store(true)
 		h.measureRoom()
 	}

@@ -23,6 +23,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -40,12 +41,10 @@ type Options struct {
 	Dir string
 	// Node names the node, whose agents' claims are signed here.
 	Node string
-	// Receipt, if set, names a file outside Dir in which the store notes how far it has flushed. See Doubt.
-	Receipt string
-	// verifying is set by Verify.
-	verifying bool
-	Signers   Signers
-	Log       *slog.Logger // silent if nil
+	// Manifest says where the manifest has its outer copy, and what Open judges the disk by.
+	Manifest manifest.Options
+	Signers  Signers
+	Log      *slog.Logger // silent if nil
 	// Abort, once closed, makes Open give up a replay of the log, which after a
 	// lost index is long. The next Open carries on from the last checkpoint.
 	Abort <-chan struct{}
@@ -82,18 +81,15 @@ type Store struct {
 	ranges       *ranges.Keeper
 	checkpoints  *checkpoints
 	compactor    *compact.Compactor
-	receipts     *receipts
-	// poolLoss is set if the pool falls short of its receipt. It is a part of doubt.
-	poolLoss, doubt error
+	manifest     *manifest.Manifest
+	// atOpen is what Open found.
+	atOpen manifest.Store
 
-	upgrade *upgrade
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64
-	// marking is held while leftOut and its file change together.
+	// marking is held while leftOut and the manifest change together.
 	marking  sync.Mutex
 	stranded stranded
-	// passedOver is set if the replay lost claims to damage.
-	passedOver bool
 
 	readers      readers
 	dropObserver atomic.Pointer[DropObserver]

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -14,7 +11,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
-	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 )
@@ -23,8 +20,10 @@ import (
 // it, which tells it from a copy of a pending claim. It leaves the pool once it is old and the loss has been made up for without
 // that ancestor, which has then expired. It stays in the log, and is left out like any other if the ancestor comes after all.
 //
-// Invariant: strandedFile lists the missing ancestors from before such a record leaves the pool until leftOutFile stands for it.
-const strandedFile = "stranded"
+// Invariant: the manifest lists the missing ancestors from before such a record leaves the pool until its LeftOut stands for them.
+
+// mostStranded bounds that list. Any one that comes has the whole log read again, and the latest are the last that a restore brings.
+const mostStranded = 1024
 
 type stranded struct {
 	lapsed atomic.Pointer[func(clock uint64) bool]
@@ -87,10 +86,7 @@ func (s *Store) shedStranded(ctx context.Context) error {
 	if len(old) == 0 {
 		return nil
 	}
-	earlier, err := s.strandedAncestors()
-	if err == nil {
-		err = s.setStrandedAncestors(append(earlier, slices.DeleteFunc(parents, func(id claim.ID) bool { return old[id] })...))
-	}
+	err = s.setStrandedAncestors(slices.Concat(s.manifest.Record().Stranded, slices.DeleteFunc(parents, func(id claim.ID) bool { return old[id] })))
 	if err == nil {
 		err = s.writer.turn(func(*writer) error { s.pool.Discard(old); return nil })
 	}
@@ -135,12 +131,12 @@ func (s *Store) mereCopies() (map[claim.ID]bool, error) {
 
 // recallStranded has TakeLeftOut try the records that have left the pool, if an ancestor is back.
 func (s *Store) recallStranded() error {
-	ancestors, err := s.strandedAncestors()
-	if err != nil || len(ancestors) == 0 {
-		return err
+	ancestors := s.manifest.Record().Stranded
+	if len(ancestors) == 0 {
+		return nil
 	}
 	var missing []claim.ID
-	err = s.readLedger(func(accepted ledger.Reader) (err error) { missing, err = accepted.Missing(ancestors); return err })
+	err := s.readLedger(func(accepted ledger.Reader) (err error) { missing, err = accepted.Missing(ancestors); return err })
 	if err != nil || len(missing) == len(ancestors) {
 		return err
 	}
@@ -150,24 +146,8 @@ func (s *Store) recallStranded() error {
 	return s.setStrandedAncestors(missing)
 }
 
-func (s *Store) strandedPath() string { return filepath.Join(s.options.Dir, strandedFile) }
-
-func (s *Store) strandedAncestors() (ids []claim.ID, err error) {
-	content, err := disk.ReadFile(s.options.FS, s.strandedPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for ; len(content) >= claim.IDSize; content = content[claim.IDSize:] {
-		ids = append(ids, claim.ID(content))
-	}
-	return ids, err
-}
-
 func (s *Store) setStrandedAncestors(ids []claim.ID) error {
 	slices.SortFunc(ids, claim.ID.Compare)
-	var content bytes.Buffer
-	for _, id := range slices.Compact(ids) {
-		content.Write(id[:])
-	}
-	return s.health.judgeWrite(disk.WriteAtomic(s.options.FS, s.strandedPath(), content.Bytes()))
+	ids = slices.Compact(ids)
+	return s.health.judgeWrite(s.manifest.Update(func(r *manifest.Record) { r.Stranded = ids[max(0, len(ids)-mostStranded):] }))
 }

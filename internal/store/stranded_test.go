@@ -4,8 +4,8 @@ import "testing"
 
 func TestWhatDamageStrandedLeavesThePoolWhenItIsOld(t *testing.T) {
 	w := newWorld(t, 1, 4)
-	fs, root := w.damagedRoot(w.withReceipt)
-	s := open(t, w.withReceipt(fs))
+	fs, root := w.damagedRoot(w.asNode)
+	s := open(t, w.asNode(fs))
 	pending := w.relay(1, w.observe(2, "never sent"))
 	_, err := s.Ingest(blocksOf(pending), IngestOptions{Copy: true})
 	must(t, err)
@@ -17,16 +17,16 @@ func TestWhatDamageStrandedLeavesThePoolWhenItIsOld(t *testing.T) {
 	restart := func() {
 		must(t, s.Sync())
 		fs = fs.Crash(nil)
-		s = open(t, w.withReceipt(fs))
+		s = open(t, w.asNode(fs))
 	}
-	s.SetLost(false)
+	setLost(t, s, false)
 	w.equal("pending while they are young", afterACut(root.id.Clock()), uint64(51))
-	s.SetLost(true)
+	setLost(t, s, true)
 	restart() // a store is found lost only as it starts
 	w.equal("pending while a peer may have the ancestor", afterACut(w.now()), uint64(51))
 	restart()
 	ingest(t, s, w.observe(3, "since"))
-	s.SetLost(false)
+	setLost(t, s, false)
 	collect(t, s, sweepTo(w.now(), 1))
 	eventually(t, func() bool { return s.Waiting() == 1 })
 	s.ExpireStranded(t.Context())

@@ -16,6 +16,7 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -35,9 +36,8 @@ var errEnoughProblems = errors.New("too many problems to list")
 // Verify rechecks a store that nobody has open: every checksum, hash, signature
 // and ancestor, and every count, finding and range against the claims
 // themselves. It recovers from a crash as Open does, but on an overlay, so it changes nothing.
-// progress may be nil. Each of others may find one more problem in the recovered store.
-func Verify(ctx context.Context, o Options, progress func(done, total uint64), others ...func(*Store) error) (_ Report, err error) {
-	o.verifying = true
+// progress may be nil.
+func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (_ Report, err error) {
 	overlay := disk.NewOverlay(cmp.Or(o.FS, disk.OS))
 	defer func() { err = errors.Join(err, overlay.Close()) }()
 	a := &audit{signers: o.Signers}
@@ -51,10 +51,14 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64), o
 		return a.Report, err
 	}
 	s.db.OnMend(func(problem string) { a.problem(nil, problem) })
-	for _, check := range append(others, (*Store).logLoss) {
-		if problem := check(s); problem != nil {
-			a.problem(nil, problem.Error())
-		}
+	if found := s.manifest.Found(); found.Inner.Damaged || found.Outer.Damaged {
+		a.problem(nil, manifest.ErrDamaged.Error())
+	}
+	if s.atOpen.LacksInner || s.atOpen.LacksOuter {
+		a.problem(nil, manifest.ErrLogLost.Error())
+	}
+	if problem := s.manifest.Found().CheckRecords(o.Manifest.Start); problem != nil {
+		a.problem(nil, problem.Error())
 	}
 	a.Pending = uint64(s.pool.Size().Blocks)
 	err = s.Read(func(p tally.Pinned) error {

@@ -23,7 +23,6 @@ type writer struct {
 	mu         sync.Mutex // held for a turn; guards the rest, but for the atomics
 	log        *blocklog.Log
 	pool       *pool.Pool
-	receipts   *receipts
 	arrivals   *arrivals.Timeline // nil until the log has been replayed
 	node       string
 	db         *index.DB

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
@@ -40,13 +41,7 @@ type State struct {
 }
 
 // Past is what a folder remembers of the processes that have run with its key.
-type Past struct {
-	// Place and Address are those of one that is not known to have ended, if there is any.
-	Place   uint64 `json:"place"`
-	Address string `json:"address"`
-	// Settled is a version of this node's health report. No other process that made one up to that still runs.
-	Settled uint64 `json:"settled"`
-}
+type Past = manifest.Past
 
 // Config is what a Disk is made from.
 type Config struct {

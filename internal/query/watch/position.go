@@ -17,6 +17,7 @@ type position struct {
 	before  query.RecordsMark // of a scanOfRecords
 	below   uint64
 	dropped uint64 // how many claims the store had dropped
+	base    uint64 // the ledger's Base, without which below means nothing
 }
 
 type scanKind uint64
@@ -53,6 +54,9 @@ func (p *position) token() string {
 	for _, field := range p.fields() {
 		b = binary.AppendUvarint(b, *field)
 	}
+	if p.base != 0 {
+		b = binary.AppendUvarint(b, p.base)
+	}
 	return query.Token(p.Mark, b)
 }
 
@@ -71,14 +75,16 @@ func parsePosition(v *query.View, token string) (p position, err error) {
 		}
 		b = b[size:]
 	}
+	p.base, _ = binary.Uvarint(b)
 	switch {
 	case p.scan > scanOfRoots || p.below > p.Claims:
 		return p, query.ErrBadCursor
 	case p.Claims == 0 && (p.dropped != v.Dropped || !means(v, &p) || !canPlace(v, p.records)): // nothing was told, under whatever records
 		p = position{dropped: v.Dropped}
 		p.records, _ = v.RecordsMark(v.Census.Heeded())
-	case !means(v, &p):
+	case !means(v, &p) || p.scan != noScan && p.base != v.Base:
 		return p, query.ErrGone
 	}
+	p.base = v.Base
 	return p, nil
 }

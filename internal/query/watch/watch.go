@@ -64,7 +64,7 @@ func (s *Streams) Watch(q Query, lastEventID string) (*Watch, error) {
 
 func (w *Watch) start(v *query.View, lastEventID string) (err error) {
 	if lastEventID == "" {
-		w.at.Mark, w.at.dropped = v.Head, v.Dropped
+		w.at.Mark, w.at.dropped, w.at.base = v.Head, v.Dropped, v.Base
 		w.at.records, _ = v.RecordsMark(v.Census.Heeded())
 		if !w.query.FromNow {
 			w.at.scan, w.at.below = scanOfStanding, v.Head.Claims

@@ -56,6 +56,8 @@ type Extent struct {
 	// Whole is the seq from which none has been dropped.
 	Whole       uint64
 	SurvivorsAt uint64
+	// Base is the seq at which the index began. Claims before a dropped one have other seqs in an index with another Base.
+	Base uint64
 }
 
 // Held returns the number of claims that are held.

@@ -2,9 +2,7 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,18 +14,31 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/manifest"
 )
 
-func (w *world) withReceipt(fs disk.FS) Options {
+// asNode gives a store the outer copy of its manifest.
+func (w *world) asNode(fs disk.FS) Options {
 	o := w.options(fs)
-	o.Receipt = "receipt"
+	o.Manifest.Dir = "."
 	return o
 }
 
-// contents returns every file of a store, and its receipt.
+func setLost(t *testing.T, s *Store, lost bool) {
+	must(t, s.Remember(func(r *manifest.Record) { r.Lost = lost }))
+}
+
+// trust does what a node does once it has caught up.
+func trust(t *testing.T, s *Store) {
+	must(t, s.Remember(func(r *manifest.Record) { r.Node.Trusted = true }))
+}
+
+func trusted(s *Store) bool { return s.manifest.Record().Node.Trusted }
+
+// contents returns every file of a store, and the manifest beside it.
 func contents(t *testing.T, fs *disktest.FS) map[string]string {
 	all := map[string]string{}
-	for _, path := range append(fs.Files("data"), "receipt") {
+	for _, path := range append(fs.Files("data"), manifest.Name) {
 		content, err := disk.ReadFile(fs, path)
 		must(t, err)
 		all[path] = string(content)
@@ -63,11 +74,12 @@ func TestAStoreKnowsWhatItHasLost(t *testing.T) {
 		"the pool's last record":    func(fs *disktest.FS) error { return flipLastBit(fs, fileOf(fs, pendingDir, 1)) },
 		"a middle file of the pool": func(fs *disktest.FS) error { return fs.Remove(fileOf(fs, pendingDir, 0.5)) },
 		"the whole pool":            func(fs *disktest.FS) error { return disk.RemoveAll(fs, "data/"+pendingDir) },
-		"a bit of its receipt":      func(fs *disktest.FS) error { return flipLastBit(fs, "receipt") },
+		"the manifest beside it":    func(fs *disktest.FS) error { return disk.WriteAtomic(fs, manifest.Name, []byte("noise")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, fs := newWorld(t, 1, 4), disktest.New()
-			s, absent := open(t, w.withReceipt(fs)), w.observe(0, "absent")
+			s, absent := open(t, w.asNode(fs)), w.observe(0, "absent")
+			trust(t, s)
 			for i := range 300 {
 				ingest(t, s, w.loners(1, 200)[0], w.derive(1, strings.Repeat("x", 1+i), absent))
 			}
@@ -76,19 +88,19 @@ func TestAStoreKnowsWhatItHasLost(t *testing.T) {
 			must(t, lose(fs))
 
 			before := contents(t, fs)
-			report, err := Verify(t.Context(), w.withReceipt(fs), nil)
+			report, err := Verify(t.Context(), w.asNode(fs), nil)
 			must(t, err)
 			w.equal("Verify finds it, and changes nothing", []bool{len(report.Problems) > 0, maps.Equal(before, contents(t, fs))}, []bool{true, true})
 
 			for range 2 { // a crash does not make it forget
-				s = open(t, w.withReceipt(fs))
-				w.equal("in doubt", s.Doubt() != nil, true)
+				s = open(t, w.asNode(fs))
+				w.equal("in doubt", !trusted(s), true)
 				must(t, s.scrubPass(t.Context(), 0))
 				fs = fs.Crash(nil)
 			}
-			s = open(t, w.withReceipt(fs))
-			s.DoubtRecorded()
-			must(t, open(t, w.withReceipt(fs.Kill())).Doubt())
+			s = open(t, w.asNode(fs))
+			trust(t, s)
+			w.equal("trusted, once it has caught up", trusted(open(t, w.asNode(fs.Kill()))), true)
 		})
 	}
 }
@@ -99,50 +111,38 @@ func TestARebuildAfterADropIsDoubtedOnlyIfClaimsAreLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, fs := newWorld(t, 1, 4), disktest.New()
-			s, old, sweep := open(t, w.withReceipt(fs)), w.loners(100, 200), sweepTo(w.now(), 2)
+			s, old, sweep := open(t, w.asNode(fs)), w.loners(100, 200), sweepTo(w.now(), 2)
 			ingest(t, s, old[1:]...)
-			saved := []Mark{s.Mark()}
+			trust(t, s)
 			for range 300 {
 				ingest(t, s, w.loners(1, 200)[0])
 			}
 			if c.lastDropped {
 				ingest(t, s, old[0])
 			}
-			saved = append(saved, s.Mark())
+			head := s.Head()
 			w.equal("some are dropped", collect(t, s, sweep).Dropped >= 99, true)
-			must(t, s.Close())
+			must(t, s.Sync())
+			fs = fs.Kill() // so the inner copy's position is one whose claim has gone
 			must(t, disk.RemoveAll(fs, "data/"+indexDir))
 			if c.loses {
 				must(t, fs.Remove(fileOf(fs, logDir, 0.5)))
 			}
 			for range 2 { // the second start finds the new index
-				s = open(t, w.withReceipt(fs))
-				w.equal("in doubt", s.Doubt() != nil, c.loses)
-				for _, m := range saved {
-					w.equal("an earlier position is held", s.Holds(m.Claims, uint64(m.Stamp)), !c.loses)
-				}
-				w.equal("a later one is", s.Holds(saved[1].Claims+1, 0), false)
+				s = open(t, w.asNode(fs))
+				w.equal("in doubt", !trusted(s), c.loses)
+				w.equal("the head is where it was", s.Head() == head, !c.loses)
 				fs = fs.Crash(nil)
 			}
 		})
 	}
 }
 
-func TestAReceiptWithFewerFieldsIsRead(t *testing.T) {
-	w, fs := newWorld(t, 1, 4), disktest.New()
-	s := open(t, w.withReceipt(fs))
-	ingest(t, s, w.observe(0, "held"))
-	must(t, s.Close())
-	short := []byte(contents(t, fs)["receipt"][:53])
-	must(t, disk.WriteAtomic(fs, "receipt", binary.BigEndian.AppendUint32(short, crc32.ChecksumIEEE(short))))
-	s = open(t, w.withReceipt(fs))
-	w.equal("the doubt, and the claims", []any{s.Doubt(), s.receipts.atOpen.Mark}, []any{nil, s.Mark()})
-}
-
 // The power is cut before every operation in turn, and leaves any part of what was not flushed.
 func TestAPowerCutLosesNothingAndIsNoDamage(t *testing.T) {
 	w, fs := newWorld(t, 1, 4), disktest.New()
-	s, order := open(t, w.withReceipt(fs)), w.deliveries(w.grow(150))
+	s, order := open(t, w.asNode(fs)), w.deliveries(w.grow(150))
+	trust(t, s)
 	cuts := make(chan *disktest.FS, 400)
 	var seed atomic.Uint64
 	fs.SetHook(func(op disktest.Op) error {
@@ -163,10 +163,11 @@ func TestAPowerCutLosesNothingAndIsNoDamage(t *testing.T) {
 	must(t, s.Close())
 	close(cuts)
 	for cut := range cuts {
-		report, err := Verify(t.Context(), w.withReceipt(cut), nil)
+		report, err := Verify(t.Context(), w.asNode(cut), nil)
 		w.equal("what Verify finds", []any{report.Problems, err}, []any{[]string(nil), nil})
-		s := open(t, w.withReceipt(cut))
-		must(t, errors.Join(s.Doubt(), s.Close()))
+		s := open(t, w.asNode(cut))
+		w.equal("trusted", trusted(s), true)
+		must(t, s.Close())
 	}
 }
 
@@ -177,7 +178,7 @@ func TestTheSweepOutlastsAnErrorAndCoversThePool(t *testing.T) {
 	must(t, s.checkpoints.take())
 	var failed atomic.Bool
 	fs.SetHook(func(op disktest.Op) error {
-		if op.Kind == disktest.Open && strings.HasSuffix(op.Path, "manifest") && failed.CompareAndSwap(false, true) {
+		if op.Kind == disktest.Open && strings.HasSuffix(op.Path, indexDir+"/manifest") && failed.CompareAndSwap(false, true) {
 			return syscall.EMFILE
 		}
 		return nil

@@ -1,0 +1,163 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+)
+
+// Reasons to doubt a disk.
+var (
+	ErrLogLost  = errors.New("the log lacks claims that it had flushed")
+	ErrPoolLost = errors.New("the pending pool lacks claims that it had flushed")
+	ErrDamaged  = errors.New("the node's manifest is damaged; the next start writes it again")
+	ErrPutBack  = errors.New("this node's disk is older than it was")
+	ErrCopied   = errors.New("the node's folder is a copy, and may be an old one")
+)
+
+// Copy is one file, as a start finds it. That of a missing file is zero.
+type Copy struct {
+	Record
+	// Flushed is nil if the file does not say. The inner copy's is as of the last save, so the pool may have shrunk since.
+	Flushed *Flushed
+	// Damaged is set if the Record or Flushed cannot be read.
+	Damaged bool
+	// Copied is set if the content was written to another file than the one that has it.
+	Copied bool
+}
+
+func (c *Copy) missing() bool { return !c.Started && !c.Damaged }
+
+// of returns what the copy says of the node with a key, which is nothing if another wrote it.
+func (c *Copy) of(key uint64) (n Node, known bool) {
+	if !c.Started || c.Node.Key != key {
+		return Node{}, false
+	}
+	return c.Node, true
+}
+
+// Found is both copies, as a start finds them.
+type Found struct {
+	Inner, Outer Copy
+	// Migrated is for the next Record.
+	Migrated []uint64
+}
+
+// ofStore returns the copy that speaks for the store. A damaged file says nothing of the store's age, so the other stands in.
+func (f *Found) ofStore() *Copy {
+	if f.Inner.Damaged && !f.Inner.Started {
+		return &f.Outer
+	}
+	return &f.Inner
+}
+
+// Rekeyed reports whether the store last ran under another key.
+func (f *Found) Rekeyed(key uint64) bool { return f.ofStore().Started && f.ofStore().Node.Key != key }
+
+// Dropped returns how many claims the store is last known to have dropped.
+func (f *Found) Dropped() uint64 {
+	for _, flushed := range []*Flushed{f.Outer.Flushed, f.Inner.Flushed} {
+		if flushed != nil {
+			return flushed.Log.Dropped
+		}
+	}
+	return 0
+}
+
+// CheckRecords returns an error if the node has fewer of the authority's records than it had.
+func (f *Found) CheckRecords(s Start) error {
+	inner, _ := f.Inner.of(s.Key)
+	outer, _ := f.Outer.of(s.Key)
+	if had := max(inner.Records, outer.Records); s.Records < had {
+		return fmt.Errorf("this node has lost some of the lab's records: it had %d, and has %d", had, s.Records)
+	}
+	return nil
+}
+
+// Start is what a process knows of itself before it opens the store.
+type Start struct {
+	// Key, Records and Mounting are as in Node.
+	Key      uint64
+	Records  int
+	Mounting uint64
+	// Moved is the operator's word that, if this folder is a copy of a stopped node's, that node has not run since.
+	Moved bool
+	// AwaitsLab is set unless a folder that has never run may begin the lab unasked.
+	AwaitsLab bool
+}
+
+// Store is what a store turns out to have, once its log has been replayed.
+type Store struct {
+	// Claims counts those that it has accepted, dropped or not.
+	Claims, Pending uint64
+	// LacksInner and LacksOuter say that the log falls short of that copy's Flushed.
+	LacksInner, LacksOuter bool
+	// LogDamaged and PoolLost say that flushed records could not be read.
+	LogDamaged, PoolLost bool
+}
+
+// Judge returns the record with which a node starts, and any new reason why its disk counts for nothing until it has caught up.
+// An empty disk needs no reason.
+func Judge(f Found, start Start, store Store) (r Record, doubt error) {
+	inner, outer, key := f.ofStore(), &f.Outer, start.Key
+	was, known := inner.of(key)
+	beside, knownBeside := outer.of(key)
+
+	// Is anything gone, or older than it was?
+	putBack := known && was.Epochs[key] < beside.Epochs[key] || store.LacksInner && !store.LacksOuter
+	doubt = errors.Join(when(store.LacksOuter, ErrLogLost), when(store.PoolLost, ErrPoolLost), when(outer.Damaged, ErrDamaged),
+		when(putBack, ErrPutBack), f.CheckRecords(start))
+	wasCopied := was.Copied != 0 && was.Copied == was.Epochs[key]
+	firstRelease := inner.missing() && outer.missing() && store.Claims > 0 // which kept no such file
+	sound := doubt == nil && (was.Trusted || wasCopied || firstRelease)
+
+	// The operator's word that the node has moved stands for a copy of one that had stopped, and for no other doubt.
+	stopped := knownBeside && beside.Past.Place == 0 || wasCopied && !outer.Copied
+	moved := start.Moved && stopped
+	copied := (outer.Copied || wasCopied) && !moved
+	doubt = errors.Join(doubt, when(copied, ErrCopied))
+
+	r = inner.Record
+	r.Started, r.Migrated = true, f.Migrated
+	if outer.Started || len(outer.Corrections) > 0 {
+		r.Corrections = outer.Corrections
+	}
+	r.Lost = inner.Lost || outer.Lost || store.LacksOuter || outer.Flushed == nil && (store.LogDamaged || outer.Damaged)
+	r.Orphaned = inner.Orphaned || outer.Orphaned || r.Lost && (store.LogDamaged || store.Claims > 0)
+	if store.Claims == 0 && (inner.missing() || was.Blank) && (start.AwaitsLab || !outer.missing()) {
+		r.Lost = true
+	}
+
+	n := was
+	n.Key, n.Records, n.Mounting = key, start.Records, start.Mounting
+	n.Past, n.Holders, n.Epochs = beside.Past, beside.Holders, latest(was.Epochs, beside.Epochs)
+	n.Trusted, n.Copied = sound && !copied, 0
+	if sound && copied && stopped && !was.Unproven {
+		n.Copied = was.Epochs[key]
+	}
+	n.Unproven = n.Trusted && (was.Unproven || !moved && was.Mounting != 0 && was.Mounting != start.Mounting)
+	n.Blank = r.Lost && !n.Trusted && (store.Claims == 0 || was.Blank)
+	n.Lone, n.LoneAt = was.Lone+store.Claims-min(store.Claims, was.LoneAt), store.Claims
+	if n.Lone > 0 || !known {
+		n.Lone = min(n.Lone, store.Claims) + store.Pending
+	}
+	r.Node = n
+	return r, doubt
+}
+
+func when(holds bool, reason error) error {
+	if holds {
+		return reason
+	}
+	return nil
+}
+
+// latest returns the higher epoch of each key.
+func latest(a, b map[uint64]uint64) map[uint64]uint64 {
+	epochs := map[uint64]uint64{}
+	maps.Copy(epochs, a)
+	for key, epoch := range b {
+		epochs[key] = max(epochs[key], epoch)
+	}
+	return epochs
+}

@@ -1,0 +1,144 @@
+package manifest
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const self, peer = 7, 8
+
+// scene is all that Judge is given.
+type scene struct {
+	Found
+	start Start
+	store Store
+}
+
+// restart is the scene of a sound node that was stopped cleanly.
+func restart() *scene {
+	saved := func() Copy {
+		n := Node{Key: self, Records: 5, Trusted: true, Epochs: map[uint64]uint64{self: 10, peer: 20}, LoneAt: 100, Mounting: 1}
+		return Copy{Record: Record{Started: true, Node: n}, Flushed: new(Flushed)}
+	}
+	return &scene{Found{Inner: saved(), Outer: saved()}, Start{Key: self, Records: 5, Mounting: 1, AwaitsLab: true}, Store{Claims: 100}}
+}
+
+var events = map[string]func(*scene){
+	"killed":        func(s *scene) { s.Inner.Node.Past.Place, s.Outer.Node.Past.Place = 3, 3 },
+	"rebooted":      func(s *scene) { s.start.Mounting++ },
+	"wiped":         func(s *scene) { s.Inner, s.store = Copy{}, Store{LacksOuter: true} },
+	"new":           func(s *scene) { s.Found, s.store = Found{}, Store{} },
+	"founder":       func(s *scene) { s.start.AwaitsLab = false },
+	"no-inner":      func(s *scene) { s.Inner = Copy{} },
+	"no-outer":      func(s *scene) { s.Outer = Copy{} },
+	"inner-damaged": func(s *scene) { s.Inner = Copy{Damaged: true} },
+	"outer-damaged": func(s *scene) { s.Outer = Copy{Damaged: true} },
+	"old-epoch":     func(s *scene) { s.Inner.Node.Epochs[self]-- },
+	"log-short":     func(s *scene) { s.store.LacksInner, s.store.LacksOuter = true, s.Outer.Flushed != nil },
+	"log-damaged":   func(s *scene) { s.store.LogDamaged = true },
+	"pool-short":    func(s *scene) { s.store.PoolLost = true },
+	"records-lost":  func(s *scene) { s.start.Records-- },
+	"rekeyed":       func(s *scene) { s.start.Key = 9 },
+	"copied":        func(s *scene) { s.Outer.Copied, s.start.Mounting = true, s.start.Mounting+1 },
+	"--moved":       func(s *scene) { s.start.Moved = true },
+	// The node starts, meets no peer, and is killed.
+	"then": func(s *scene) {
+		r, _ := Judge(s.Found, s.start, s.store)
+		r.Node.Past.Place = 3
+		s.Inner, s.Outer = Copy{Record: r, Flushed: new(Flushed)}, Copy{Record: r, Flushed: new(Flushed)}
+		s.start.Moved, s.store = false, Store{Claims: s.store.Claims}
+	},
+	"filling": func(s *scene) { s.store.Claims += 50 },
+}
+
+func (s *scene) after(story string) *scene {
+	for event := range strings.FieldsSeq(story) {
+		events[event](s)
+	}
+	return s
+}
+
+func TestJudge(t *testing.T) {
+	for _, c := range []struct {
+		story, want string
+		doubt       error
+	}{
+		{"", "trusted", nil},
+		{"killed", "trusted", nil},
+		{"rebooted", "trusted unproven", nil},
+		{"rebooted then", "trusted unproven", nil},
+		{"new founder", "", nil},
+		{"new founder then", "", nil},
+		{"new", "lost blank", nil},
+		{"new then filling", "lost blank orphaned", nil},
+		{"wiped", "lost blank", ErrLogLost},
+		{"wiped founder then", "lost blank", nil},
+		{"no-inner", "", nil},
+		{"no-outer", "trusted", nil},
+		{"no-inner no-outer", "trusted", nil},
+		{"inner-damaged", "trusted", nil},
+		{"inner-damaged log-short", "lost orphaned", ErrLogLost},
+		{"outer-damaged", "lost orphaned", ErrDamaged},
+		{"inner-damaged outer-damaged", "lost orphaned", ErrDamaged},
+		{"old-epoch", "", ErrPutBack},
+		{"old-epoch then", "", nil},
+		{"log-short", "lost orphaned", ErrLogLost},
+		{"log-short then filling", "lost orphaned", nil},
+		{"log-short then no-outer", "lost orphaned", nil},
+		{"no-outer log-short", "", ErrPutBack},
+		{"no-outer log-short log-damaged", "lost orphaned", ErrPutBack},
+		{"pool-short", "", ErrPoolLost},
+		{"pool-short then", "", nil},
+		{"records-lost then", "", nil},
+		{"rekeyed", "", nil},
+		{"copied", "", ErrCopied},
+		{"copied --moved", "trusted", nil},
+		{"copied then", "", ErrCopied},
+		{"copied then then --moved", "trusted", nil},
+		{"copied then copied --moved", "", ErrCopied},
+		{"killed copied --moved", "", ErrCopied},
+		{"killed copied then --moved", "", nil},
+		{"killed rebooted --moved", "trusted unproven", nil},
+		{"copied pool-short --moved", "", ErrPoolLost},
+		{"copied old-epoch then --moved", "", nil},
+		{"copied records-lost then --moved", "", nil},
+	} {
+		s := restart().after(c.story)
+		r, doubt := Judge(s.Found, s.start, s.store)
+		var got []string
+		for i, set := range []bool{r.Node.Trusted, r.Node.Unproven, r.Lost, r.Node.Blank, r.Orphaned} {
+			if set {
+				got = append(got, []string{"trusted", "unproven", "lost", "blank", "orphaned"}[i])
+			}
+		}
+		if strings.Join(got, " ") != c.want || !errors.Is(doubt, c.doubt) {
+			t.Errorf("%q: the disk is %q, with the doubt %v; want %q and %v", c.story, got, doubt, c.want, c.doubt)
+		}
+	}
+}
+
+func TestWhatOutlastsAWipe(t *testing.T) {
+	s := restart().after("wiped")
+	beside := &s.Outer.Record
+	beside.LeftOut, beside.Crowded, beside.Corrections = true, true, []Correction{{1, 2, 3}}
+	beside.Node.Past, beside.Node.Holders.Inode, beside.Node.Reclaiming = Past{1, "a", 2}, 4, []string{"n"}
+	got, _ := Judge(s.Found, s.start, s.store)
+	want := Record{Started: true, Lost: true, Corrections: beside.Corrections, Node: Node{
+		Key: self, Records: 5, Blank: true, Epochs: beside.Node.Epochs, Mounting: 1, Past: beside.Node.Past, Holders: beside.Node.Holders,
+	}}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestClaimsSinceTheLastSaveMayHaveOneCopy(t *testing.T) {
+	for story, want := range map[string]uint64{"": 0, "filling": 53, "no-inner": 103} {
+		s := restart().after(story)
+		s.store.Pending = 3
+		if r, _ := Judge(s.Found, s.start, s.store); r.Node.Lone != want {
+			t.Errorf("%q: got %d, want %d", story, r.Node.Lone, want)
+		}
+	}
+}

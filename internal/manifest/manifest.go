@@ -1,0 +1,209 @@
+package manifest
+
+import (
+	"context"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pause"
+)
+
+// Name is that of each copy's file.
+const Name = "manifest"
+
+// noteLag is how long a note may wait for its flush.
+const noteLag = time.Second
+
+// Options says where a manifest's outer copy is, and who opens it.
+type Options struct {
+	// Dir is the node's folder. With none, there is only the inner copy.
+	Dir   string
+	Start Start
+	// Former may be nil.
+	Former Former
+}
+
+// Former is the files in which earlier releases kept the same facts. Only Noted is called beside another method.
+type Former interface {
+	// Import replaces whatever those files know better.
+	Import(*Found)
+	// Saved follows each save that has reached both copies, and Noted each change of what is flushed.
+	Saved(*Record)
+	Noted(Flushed)
+	// Flush makes what has been noted durable.
+	Flush()
+	Close()
+}
+
+type noFormer struct{}
+
+func (noFormer) Import(*Found) {}
+func (noFormer) Saved(*Record) {}
+func (noFormer) Noted(Flushed) {}
+func (noFormer) Flush()        {}
+func (noFormer) Close()        {}
+
+// Manifest is an open pair of copies. It is safe for concurrent use.
+//
+// Invariant: the outer copy is never ahead of the inner. In particular its notes, which may be all the evidence of a loss,
+// stay as they were found until the inner copy has the judgement.
+type Manifest struct {
+	found  Found
+	start  Start
+	former Former
+	doubt  error
+	record atomic.Pointer[Record]
+
+	// saving guards the next fields, and is held while the disk is flushed.
+	saving sync.Mutex
+	// outer has no path if there is no such copy.
+	inner, outer file
+	// judged is set by Begin. owed is set while a copy lacks the record.
+	judged, owed, closed bool
+
+	noting  sync.Mutex
+	flushed Flushed
+	noted   chan struct{}
+}
+
+// Open reads the manifest of the store in dataDir. It writes nothing, and holds no file until something is saved.
+func Open(fsys disk.FS, dataDir string, o Options) (m *Manifest, err error) {
+	m = &Manifest{start: o.Start, former: o.Former, noted: make(chan struct{}, 1)}
+	if o.Former == nil {
+		m.former = noFormer{}
+	}
+	m.inner.fs, m.inner.path = fsys, filepath.Join(dataDir, Name)
+	m.found.Inner, err = readCopy(fsys, m.inner.path)
+	if err == nil && o.Dir != "" {
+		m.outer.fs, m.outer.path = fsys, filepath.Join(o.Dir, Name)
+		m.found.Outer, err = readCopy(fsys, m.outer.path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.former.Import(&m.found)
+	m.record.Store(new(m.found.ofStore().Record))
+	return m, nil
+}
+
+// Found returns what Open read. The caller must not change it.
+func (m *Manifest) Found() *Found { return &m.found }
+
+// Record returns the present record, without waiting. The caller must not change it.
+func (m *Manifest) Record() *Record { return m.record.Load() }
+
+// Doubt returns the reason that Judge gave to Begin, if any.
+func (m *Manifest) Doubt() error { return m.doubt }
+
+// Begin judges the disk, before any claim can arrive. If the disk refuses the judgement, that holds all the same, and is saved later.
+func (m *Manifest) Begin(store Store) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	r, doubt := Judge(m.found, m.start, store)
+	m.record.Store(&r)
+	m.doubt, m.judged, m.owed = doubt, true, true
+	return m.save(&r)
+}
+
+// Update durably changes the record. After an error Record is as it was, and the disk has either.
+// Before Begin it changes only the inner copy, which is then judged as if it had been found so.
+func (m *Manifest) Update(change func(*Record)) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	r := *m.Record()
+	change(&r)
+	if err := m.save(&r); err != nil {
+		return err
+	}
+	m.record.Store(&r)
+	if !m.judged {
+		m.found.Inner.Record = r
+	}
+	return nil
+}
+
+func (m *Manifest) save(r *Record) error {
+	if m.closed {
+		return fs.ErrClosed
+	}
+	record := frame(r)
+	m.noteInner()
+	if err := m.inner.save(record); err != nil || !m.judged {
+		return err
+	}
+	m.owed = m.outer.path != "" && m.outer.save(record) != nil // a copy that is behind accuses nobody
+	if !m.owed {
+		m.former.Saved(r)
+	}
+	return nil
+}
+
+func (m *Manifest) noteInner() {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	if m.judged {
+		m.inner.note(m.flushed)
+	} else if found := m.found.Inner.Flushed; found != nil {
+		m.inner.note(*found)
+	}
+}
+
+// Note changes how far the store is known to be durable. Call it after a flush, and before that is acknowledged.
+// It waits for no flush itself: it outlives the process exactly, and a power cut to within a second.
+func (m *Manifest) Note(change func(*Flushed)) {
+	m.noting.Lock()
+	defer m.noting.Unlock()
+	before := m.flushed
+	change(&m.flushed)
+	if m.flushed == before {
+		return
+	}
+	m.outer.note(m.flushed)
+	m.former.Noted(m.flushed)
+	select {
+	case m.noted <- struct{}{}:
+	default:
+	}
+}
+
+// Flush makes what has been noted durable, if the disk allows.
+func (m *Manifest) Flush() {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	if m.owed {
+		_ = m.save(m.Record()) // it stays owed
+	}
+	m.outer.syncNotes()
+	m.former.Flush()
+}
+
+// KeepFlushed calls Flush soon after each Note, until ctx ends.
+func (m *Manifest) KeepFlushed(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.noted:
+		}
+		if pause.For(ctx, noteLag) == nil {
+			m.Flush()
+		}
+	}
+}
+
+// Close brings both copies up to date, as far as the disk allows. Later changes are refused.
+func (m *Manifest) Close() {
+	m.Flush()
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	m.noteInner()
+	m.inner.syncNotes()
+	m.closed = true
+	m.inner.close()
+	m.outer.close()
+	m.former.Close()
+}

@@ -1,0 +1,110 @@
+// Package manifest keeps what a node remembers beside its log, its pool and its membership, and judges the disk by it at each start.
+//
+// There is one Record, in two files. The inner copy lies in the store's folder, and so is wiped or put back with the store.
+// The outer one lies beside that folder, and shows when that has happened.
+//
+// To remember something new, give Record a field with the next free number, and call Update. Judge carries it over from the
+// inner copy, unless it is told otherwise. A program drops the fields that it does not know, so their zero values must be safe.
+package manifest
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+)
+
+// Record is all that is remembered. Its maps and slices are shared: replace them, and never change them.
+type Record struct {
+	// Started is false until a start has judged the disk.
+	Started bool `cbor:"1,keyasint,omitempty"`
+	Node    Node `cbor:"2,keyasint"`
+	// Lost is set while the log may lack claims that it had flushed. No claim that arrives clears it, since nothing says which are missing.
+	Lost bool `cbor:"3,keyasint,omitempty"`
+	// Orphaned is set, for good, once the log may have claims whose ancestors it has lost.
+	Orphaned bool `cbor:"4,keyasint,omitempty"`
+	// LeftOut is set while the log has sound records that are in neither the index nor the pool.
+	LeftOut bool `cbor:"5,keyasint,omitempty"`
+	// Stranded lists the missing ancestors of old records that have left the pool.
+	Stranded []claim.ID `cbor:"6,keyasint,omitempty"`
+	// Crowded is set while the disk has too little room for publishes.
+	Crowded bool `cbor:"7,keyasint,omitempty"`
+	// Corrections has the latest first. They outlast a wipe.
+	Corrections []Correction `cbor:"8,keyasint,omitempty"`
+	// Migrated has the hashes of an earlier release's files that this record has taken in.
+	Migrated []uint64 `cbor:"9,keyasint,omitempty"`
+}
+
+// Node is the part of a Record that holds only for a node with this Key.
+type Node struct {
+	Key uint64 `cbor:"1,keyasint,omitempty"`
+	// Records is how many of the authority's records the node held.
+	Records int `cbor:"2,keyasint,omitempty"`
+	// Trusted is false from when the disk is found empty or old until the node has caught up.
+	Trusted bool `cbor:"3,keyasint,omitempty"`
+	// Unproven is set on a trusted disk from when it has been unmounted until the node has caught up.
+	Unproven bool `cbor:"4,keyasint,omitempty"`
+	// Blank is set on a Lost disk that was found empty, and has met no trusted one.
+	Blank bool `cbor:"5,keyasint,omitempty"`
+	// Copied is the node's own epoch, if the disk is untrusted only as the copy of one that had stopped. A later epoch ends that.
+	Copied uint64 `cbor:"6,keyasint,omitempty"`
+	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
+	Epochs map[uint64]uint64 `cbor:"7,keyasint,omitempty"`
+	// Lone is at least the number of acknowledged claims that only this disk held, when it had accepted LoneAt.
+	Lone   uint64 `cbor:"8,keyasint,omitempty"`
+	LoneAt uint64 `cbor:"9,keyasint,omitempty"`
+	// Reclaiming names the nodes that have yet to give back the pending claims that this disk has lost.
+	Reclaiming []string `cbor:"10,keyasint,omitempty"`
+	// Mounting is disk.Mounting of the node's folder.
+	Mounting uint64 `cbor:"11,keyasint,omitempty"`
+	// Past and Holders outlast a wipe.
+	Past    Past    `cbor:"12,keyasint"`
+	Holders Holders `cbor:"13,keyasint"`
+}
+
+// Past is what a folder remembers of the processes that have run with its key.
+type Past struct {
+	// Place and Address are those of one that is not known to have ended, if there is any.
+	Place   uint64 `cbor:"1,keyasint,omitempty"`
+	Address string `cbor:"2,keyasint,omitempty"`
+	// Settled is a version of this node's health report. No other process that made one up to that still runs.
+	Settled uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Holders names the places whose processes have held the lock on one folder, the latest last.
+type Holders struct {
+	Mounting uint64   `cbor:"1,keyasint,omitempty"`
+	Inode    uint64   `cbor:"2,keyasint,omitempty"`
+	Places   []uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Correction says that requests which gave times from From to To may have been dated earlier, By so much.
+type Correction struct {
+	By   time.Duration `cbor:"1,keyasint"`
+	From uint64        `cbor:"2,keyasint"`
+	To   uint64        `cbor:"3,keyasint"`
+}
+
+// Flushed says how far a store is durable.
+//
+// Invariant: it is never ahead of the disk, so a store that falls short of it has lost something.
+type Flushed struct {
+	Log  Position `cbor:"1,keyasint"`
+	Pool Extent   `cbor:"2,keyasint"`
+}
+
+// Position is a point in the log's history. It outlasts a rebuild of the index, which starts its numbers at Dropped.
+type Position struct {
+	// End is the offset after a record. That record's Stamp is random, and so tells this history from any other.
+	End   uint64 `cbor:"1,keyasint"`
+	Stamp uint32 `cbor:"2,keyasint"`
+	// Claims is how many had been accepted by then, and Dropped how many of those had expired.
+	Claims  uint64 `cbor:"3,keyasint"`
+	Dropped uint64 `cbor:"4,keyasint"`
+}
+
+// Extent says that the pool's files have so many Bytes between two offsets.
+type Extent struct {
+	From  uint64 `cbor:"1,keyasint"`
+	To    uint64 `cbor:"2,keyasint"`
+	Bytes int64  `cbor:"3,keyasint"`
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/recovery"
+)
+
+// Manifest returns what the node remembers beside its claims. Open has judged the disk by it, and Close closes it.
+func (s *Store) Manifest() *manifest.Manifest { return s.manifest }
+
+// Remember flushes the store and then changes the manifest, for a change that rests on the claims that are held.
+func (s *Store) Remember(change func(*manifest.Record)) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	wasLost := s.Lost()
+	err := s.manifest.Update(change)
+	if wasLost && !s.Lost() {
+		signal(s.stranded.wanted)
+	}
+	return err
+}
+
+// Lost is as in the manifest.
+func (s *Store) Lost() bool { return s.manifest.Record().Lost }
+
+// noteFlushed follows a flush that began once the log had an extent.
+func (s *Store) noteFlushed(log *ledger.Extent) {
+	s.manifest.Note(func(f *manifest.Flushed) {
+		f.Pool = recovery.ExtentOf(s.poolLog)
+		if log.Head.Claims > f.Log.Claims || log.Head.Claims == f.Log.Claims && log.Dropped > f.Log.Dropped {
+			f.Log = recovery.PositionOf(log)
+		}
+	})
+}
+
+// notePoolShrinks comes before files of the pool are deleted.
+func (s *Store) notePoolShrinks() {
+	s.manifest.Note(func(f *manifest.Flushed) { f.Pool = recovery.ExtentOf(s.poolLog) })
+	s.manifest.Flush()
+}
+
+// unlessTorn reports only the damage that starts in what was flushed. A power cut may tear the rest, which was never acknowledged.
+func (s *Store) unlessTorn(log *blocklog.Log, report func(problem string)) func(problem string, at blocklog.Position) {
+	return func(problem string, at blocklog.Position) {
+		if f := s.manifest.Found().Outer.Flushed; f == nil || log == s.log && uint64(at) < f.Log.End || log == s.poolLog && uint64(at) < f.Pool.To {
+			report(problem)
+		}
+	}
+}
+
+// judge has the manifest judge the store, which has been flushed if it could be.
+func (s *Store) judge(flushed bool) {
+	if found := s.manifest.Found().Outer.Flushed; !flushed && found != nil && !s.atOpen.LacksOuter && !s.atOpen.PoolLost {
+		s.manifest.Note(func(f *manifest.Flushed) { *f = *found })
+	}
+	if err := s.manifest.Begin(s.atOpen); err != nil {
+		s.options.Log.Warn("cannot write the node's manifest", "cause", err)
+	}
+}
