@@ -52,7 +52,9 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 		if m.Zone, err = zoneFor(m, before, lab); err != nil {
 			return nil, nil, err
 		}
-		key.Zone = m.Zone
+		if lab.MayEnter(before, m.Zone) {
+			key.Zone = m.Zone
+		}
 		b := &bundles[i]
 		*b = bundle{Member: m, key: key, before: before}
 		records = append(records, key.Record())

@@ -39,6 +39,7 @@ type Registry struct {
 	makeRoom func(cause error)
 	save     func(*View) error
 	turn     map[claim.EnrolmentID]time.Time // when each node's address may next be replaced
+	bidder   *NodeKey                        // that of Outbid, until it has answered
 
 	// aside holds each node's latest address that Receive has set aside.
 	asideMu sync.Mutex

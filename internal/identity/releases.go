@@ -44,7 +44,7 @@ func (r *Registry) addOrSetAside(records [][]byte) (waiting bool, err error) {
 	sound, bad := r.verified(records)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if _, err := r.add(sound); err != nil {
+	if _, err := r.add(r.outbid(r.View(), sound)); err != nil {
 		return false, err
 	}
 	r.asideMu.Lock()

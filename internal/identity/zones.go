@@ -38,3 +38,17 @@ func (v *View) Zones() (zones, unplaced []string) {
 	slices.Sort(unplaced)
 	return slices.Compact(zones), unplaced
 }
+
+// MayEnter reports whether a node may announce a zone with no handover first. Where zones are required, the other copy of
+// a claim on its disk may be in any zone that has a node, and both would then be lost together.
+func (v *View) MayEnter(n Node, zone string) bool {
+	occupies := func(o Node) bool { return o.Name != n.Name && o.Zone == zone }
+	return !v.zonesRequired || n.Address == "" || n.Zone == zone || !slices.ContainsFunc(v.roster, occupies)
+}
+
+// Enter has the node's later announcements name a zone.
+func (r *Registry) Enter(self *NodeKey, zone string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	self.Zone = zone
+}

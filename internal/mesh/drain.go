@@ -127,9 +127,7 @@ func (m *Mesh) handOver(ctx context.Context) (names []string, err error) {
 	var holders []identity.Node
 	var leaving []string
 	for len(holders) < drainHosts {
-		r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request {
-			return m.machine.Handover(now, holders, done)
-		})
+		r, complete := m.handOverBeside(ctx, holders)
 		if r != nil {
 			leaving = slices.Compact(slices.Sorted(slices.Values(append(leaving, r.Leaving...))))
 		}
@@ -159,4 +157,25 @@ func notDrained(holders, leaving []string) error {
 		reason += "; a node that is drained itself does not count (to keep one, " + HowToStay + "): " + strings.Join(leaving, ", ")
 	}
 	return errors.New(reason)
+}
+
+// HandOverOutside waits until a node that is not in a zone has flushed this one's log and pool. It reports false if ctx
+// ends first, or the mesh stops.
+func (m *Mesh) HandOverOutside(ctx context.Context, zone string) bool {
+	self := m.registry.View().NodeOf(m.self.Enrolment())
+	self.Zone = zone
+	for ctx.Err() == nil {
+		r, complete := m.handOverBeside(ctx, []identity.Node{self})
+		if complete && r.Holder.Name != "" {
+			return true
+		}
+		if pause.For(m.ctx, betweenDrains) != nil {
+			break
+		}
+	}
+	return false
+}
+
+func (m *Mesh) handOverBeside(ctx context.Context, holders []identity.Node) (r *copies.Request, complete bool) {
+	return m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Handover(now, holders, done) })
 }

@@ -109,6 +109,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := n.announce(); err != nil && !disk.IsFull(err) {
 		return fmt.Errorf("announcing this node's address: %w", err)
 	}
+	n.registry.Outbid(n.key)
 	stopHTTP, err := n.startHTTP()
 	if err != nil {
 		return err
@@ -173,6 +174,8 @@ type parts struct {
 	store  *store.Store
 	mesh   *mesh.Mesh
 	opened time.Time
+	// awaitZone is the wait of enterZone.
+	awaitZone func()
 }
 
 func (n *node) open(ctx context.Context) (*parts, error) {
@@ -207,7 +210,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	n.gate.open(n.newAPI(s, queries, collector, m))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))
-	return &parts{s, m, time.Now()}, nil
+	return &parts{s, m, time.Now(), n.enterZone(m)}, nil
 }
 
 func (n *node) newAPI(s *store.Store, q *query.Queries, collector *retention.Collector, m *mesh.Mesh) http.Handler {
@@ -222,6 +225,7 @@ func (n *node) newAPI(s *store.Store, q *query.Queries, collector *retention.Col
 func (n *node) shut(p *parts, reason string) error {
 	n.gate.shut(reason)
 	err := p.mesh.Close()
+	p.awaitZone()
 	n.registry.OnChange(nil)
 	n.registry.OnFull(nil)
 	return errors.Join(err, p.store.Close())

@@ -1,15 +1,40 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
+
+	"tallowreach.example/echomem/internal/mesh"
 )
 
-// takeZone has the node announce the zone in its settings. It refuses to run without one in a lab that requires them.
+// takeZone has the node announce the zone in its settings or, until enterZone, none. It refuses to run without one in a
+// lab that requires them.
 func (n *node) takeZone() error {
-	if n.settings.Zone == "" && n.registry.View().ZonesRequired() {
+	view := n.registry.View()
+	self := view.NodeOf(n.key.Enrolment())
+	if n.settings.Zone == "" && view.ZonesRequired() {
 		return fmt.Errorf(`the lab requires zones, and this node has none: add a line such as zone = "east" to %s`, filepath.Join(n.dir, SettingsFile))
 	}
-	n.key.Zone = n.settings.Zone
+	if view.MayEnter(self, n.settings.Zone) {
+		n.key.Zone = n.settings.Zone
+	}
 	return nil
+}
+
+// enterZone announces the zone that takeZone held back, once a node outside it has all that this one holds. Until then
+// the node is no second copy. wait returns once the mesh has closed.
+func (n *node) enterZone(m *mesh.Mesh) (wait func()) {
+	var entering sync.WaitGroup
+	if zone := n.settings.Zone; n.key.Zone != zone {
+		entering.Go(func() {
+			if m.HandOverOutside(context.Background(), zone) {
+				n.Log.Info("another zone has all of this node's claims, so it enters its own", "zone", zone)
+				n.registry.Enter(n.key, zone)
+				_ = n.announce() // upkeep reports a failure, and tries again
+			}
+		})
+	}
+	return entering.Wait
 }

@@ -44,7 +44,8 @@ func (t *Table) zonesWarning() string {
 	r := t.links.Roster()
 	switch required := r.View.ZonesRequired(); {
 	case required && r.Self.Zone == "":
-		return "the lab requires zones and this node has none, so its publishes get 202; set zone in its settings, and restart it"
+		return "the lab requires zones and this node has none, so its publishes get 202; set zone in its settings, and restart it. " +
+			"It enters a zone that has other nodes once a node outside that has all of its claims"
 	case t.config.CutOff != nil && t.config.CutOff():
 		return "no node in another zone answers, so publishes get 202, and are lost if this zone is; if the other zones are gone, enrol a node in a new one"
 	case !required && t.distances.far(r):

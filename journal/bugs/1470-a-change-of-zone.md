@@ -1,0 +1,23 @@
+# 1470. A change of zone put both copies of a 201 in one
+
+A model that tested the product lost 60 claims that had got 201, under `zones require`. It had restarted a node with the `zone` of one that was cut off, and then destroyed that zone.
+Its run was not kept. This history loses the same:
+
+1. A node of zone A is cut off together with zone C. That side has two zones, so it gives 201s.
+2. The node restarts with `zone = "C"`, and announces that at once. Both copies are now in C. The other holder starts a handover, which cannot end.
+3. C is destroyed.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the old zone until the claims are elsewhere | If the machine has moved, it goes on confirming as A while it stands in C. |
+| Refuse to start until it is drained | A machine that has moved would have to run under its old label to drain, with the same fault. |
+| **No zone until a node outside C has its log and pool** | Chosen. A node with no zone already neither gives nor takes a second copy, and its own address record remembers the wait across a crash. |
+
+A zone that has no other node is entered at once, so relabelling still ends the 202s of a lab that is down to one zone.
+
+No rule helps if the machine is in C when C is destroyed, before the handover has ended. The roster and the warning then at least say that it is not safely there. The guide says to drain a machine before moving it.
+
+Reading found a second way. A node that is installed again from its bundle announces itself as joining, which loses to its old address record. For up to 5 s it then counted as in its old zone, to itself too.
+It now answers that record in the same change that brings it.
+
+Tests: `TestANodeEntersAZoneOnlyOnceAnotherHasItsClaims`, which got 404 for its 201s before the fix, and `TestANodeThatStartsFromItsBundleIsNeverSeenInItsOldZone`.
