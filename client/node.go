@@ -27,6 +27,7 @@ type Status struct {
 	ReadOnly      bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
 	Retired       bool       `json:"retired" doc:"The node is off the roster, so no other's answer or health covers it."`
 	Zone          string     `json:"zone,omitempty" doc:"The site that it has announced."`
+	Ephemeral     bool       `json:"ephemeral" doc:"It may vanish: it has no vote, and permanent nodes keep its claims."`
 	ZonesRequired bool       `json:"zones_required,omitzero" doc:"In this lab a 201 means flushed in two zones."`
 	State         State      `json:"state" enum:"ready,catching_up"`
 	Reason        string     `json:"reason,omitempty" doc:"Why it is catching up."`
@@ -46,6 +47,8 @@ type Status struct {
 	ClaimsDigest     string `json:"claims_digest" doc:"The part of digest that covers the accepted claims."`
 	MembershipDigest string `json:"membership_digest" doc:"The part of digest that covers the enrolments and revocations."`
 	View
+	EphemeralSlots    int    `json:"ephemeral_slots" doc:"The lab's ephemeral nodes, which connected and roster leave out."`
+	EphemeralRunning  int    `json:"ephemeral_running" doc:"Those of them that run within this node's reach."`
 	PeerBytesSent     uint64 `json:"peer_bytes_sent"`
 	PeerBytesReceived uint64 `json:"peer_bytes_received"`
 	Uplink            string `json:"uplink" doc:"The node above this one in the first tree; empty at its root."`
@@ -68,12 +71,23 @@ type Roster struct {
 	OffRoster []Member `json:"off_roster" doc:"Enrolled nodes that are unannounced, retired or revoked."`
 }
 
+// Filled returns the Nodes of RosterHealth, less the ephemeral slots in which no machine runs.
+func (r Roster) Filled() (nodes []Member) {
+	for _, m := range r.Nodes {
+		if !m.Ephemeral || m.Health != Silent {
+			nodes = append(nodes, m)
+		}
+	}
+	return nodes
+}
+
 // Member is an enrolled node.
 type Member struct {
 	Name         string   `json:"name"`
 	Peer         string   `json:"peer" doc:"The address at which it listens for peers."`
 	Host         string   `json:"host"`
 	Zone         string   `json:"zone,omitempty" doc:"The site that it has announced."`
+	Ephemeral    bool     `json:"ephemeral,omitzero" doc:"It is a slot for machines that may vanish, so its silence is no fault."`
 	State        string   `json:"state" enum:"member,unannounced,retired,revoked"`
 	Version      string   `json:"version,omitempty" doc:"The release that it last announced."`
 	FeatureLevel int      `json:"feature_level,omitzero" doc:"The highest that its release knows."`

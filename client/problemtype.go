@@ -15,6 +15,7 @@ const (
 	ProblemRevoked         ProblemType = "urn:echomem:revoked"
 	ProblemReadOnly        ProblemType = "urn:echomem:read-only"
 	ProblemRetired         ProblemType = "urn:echomem:retired"
+	ProblemEphemeral       ProblemType = "urn:echomem:ephemeral"
 	ProblemNotOperator     ProblemType = "urn:echomem:not-operator"
 	ProblemNoSuchPath      ProblemType = "urn:echomem:no-such-path"
 	ProblemNotFound        ProblemType = "urn:echomem:not-found"
@@ -33,6 +34,7 @@ const (
 	ProblemCatchingUp      ProblemType = "urn:echomem:catching-up"
 	ProblemNotFresh        ProblemType = "urn:echomem:not-fresh"
 	ProblemUndecided       ProblemType = "urn:echomem:undecided"
+	ProblemUnkept          ProblemType = "urn:echomem:unkept"
 	ProblemUnavailable     ProblemType = "urn:echomem:unavailable"
 	ProblemTooSlow         ProblemType = "urn:echomem:too-slow"
 	ProblemInProgress      ProblemType = "urn:echomem:in-progress"
@@ -46,6 +48,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemRevoked:         http.StatusForbidden,
 	ProblemReadOnly:        http.StatusForbidden,
 	ProblemRetired:         http.StatusForbidden,
+	ProblemEphemeral:       http.StatusForbidden,
 	ProblemNotOperator:     http.StatusForbidden,
 	ProblemNoSuchPath:      http.StatusNotFound,
 	ProblemNotFound:        http.StatusNotFound,
@@ -64,6 +67,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemCatchingUp:      http.StatusServiceUnavailable,
 	ProblemNotFresh:        http.StatusServiceUnavailable,
 	ProblemUndecided:       http.StatusServiceUnavailable,
+	ProblemUnkept:          http.StatusServiceUnavailable,
 	ProblemUnavailable:     http.StatusServiceUnavailable,
 	ProblemTooSlow:         http.StatusServiceUnavailable,
 	ProblemInProgress:      http.StatusServiceUnavailable,

@@ -126,6 +126,13 @@ groups:
         annotations:
           summary: "What is published on {{ $labels.instance }} may not outlast the loss of its site. Its status says why."
 
+      - alert: EchomemManySilent
+        expr: count(echomem_warning{kind="silent"} == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A third of the permanent nodes are silent. Reads stop at 55%."
+
       - alert: EchomemCertificate
         expr: echomem_warning{kind="certificate"} == 1
         labels: {severity: warning}

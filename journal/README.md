@@ -680,3 +680,4 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1390. `--from now` beside a wiped node skips a backdated finding](bugs/1390-from-now-beside-a-wiped-node.md)
 - [1400. The last release's import undoes a retraction](bugs/1400-released-import-undoes-a-retraction.md)
 - [1410. A node kept its first reason for not writing](bugs/1410-the-first-reason-hid-the-lasting-one.md)
+- [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)

@@ -98,7 +98,7 @@ func (r *recorded) reportOn(periods ...checker.Period) *checker.Report {
 	r.Audit(workload.Audit{Since: ended, Patience: lab.Patience, Whole: sized(min(len(r.lab.Nodes), 16), 2)})
 	must(r.t, r.lab.Recorder.Close())
 	r.lab.Recorder = nil
-	report, err := checker.Check(history.File(r.path), checker.Options{AgreeWithin: lab.Patience, Periods: periods})
+	report, err := checker.Check(history.File(r.path), checker.Options{AgreeWithin: lab.Patience, Periods: periods, Ephemeral: r.lab.Ephemeral})
 	must(r.t, err)
 	return report
 }

@@ -33,6 +33,7 @@ func (f *labFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", "", "the lab's folder")
 	flags.IntVar(&f.plan.Nodes, "nodes", 3, "how many nodes")
+	flags.IntVar(&f.plan.Ephemeral, "ephemeral", 0, "how many ephemeral nodes, beside those")
 	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "how many agents on each node")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", []string{cluster.DefaultHost}, "the hosts to which the nodes are dealt in turn")
 	flags.StringSliceVar(&f.plan.Zones, "zones", nil, "the zones to which the hosts are dealt in turn; with two or more, the lab requires zones")
@@ -46,7 +47,7 @@ func (f *labFlags) addTo(cmd *cobra.Command) {
 	}
 }
 
-var planFlags = []string{"nodes", "agents-per-node", "hosts", "zones", "port", "api-on-hosts"}
+var planFlags = []string{"nodes", "ephemeral", "agents-per-node", "hosts", "zones", "port", "api-on-hosts"}
 
 func (f *labFlags) founders() ([]cluster.Member, error) {
 	if f.members != "" {
@@ -87,9 +88,10 @@ func (f *labFlags) loadOrFound(cmd *cobra.Command) (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if cmd.Flags().Changed("nodes") && f.plan.Nodes != len(lab.Nodes) {
+	permanent := len(slices.DeleteFunc(slices.Clone(lab.Nodes), func(n cluster.Node) bool { return n.Ephemeral }))
+	if cmd.Flags().Changed("nodes") && f.plan.Nodes != permanent {
 		return nil, fmt.Errorf("%s holds a lab of %s, not %d; choose another --dir, or add nodes with `echomem enrol node`",
-			f.dir, terminal.Plural(len(lab.Nodes), "node"), f.plan.Nodes)
+			f.dir, terminal.Plural(permanent, "node"), f.plan.Nodes)
 	}
 	if f.members != "" || slices.ContainsFunc(planFlags, cmd.Flags().Changed) {
 		terminal.Printf(cmd.OutOrStdout(), "Using the lab in %s as it was made.", f.dir)

@@ -37,6 +37,7 @@ func newEnrolNodeCommand() *cobra.Command {
 		flags                   enrolFlags
 		peer, zone, membersFile string
 		agents                  []string
+		ephemeral               bool
 	)
 	cmd := &cobra.Command{
 		Use:   "node {NAME --peer HOST[:PORT] --agents A,B | --members FILE}",
@@ -44,15 +45,23 @@ func newEnrolNodeCommand() *cobra.Command {
 		Long: "Enrol machines, and write a bundle for each.\n\n" +
 			"A bundle is a node's folder, with its keys, settings and the lab's records. Copy it\n" +
 			"to its machine and run `echomem serve --dir` on it. The node then joins the roster.\n\n" +
+			"With --ephemeral it is a slot for machines that may vanish. Each in turn runs a fresh copy\n" +
+			"with `serve --peer ADDRESS`, so it needs no address here: in a members file, write \"-\".\n\n" +
 			"--replace ends the old node at once: it takes no token, and cannot be drained. So drain\n" +
 			"it first, or copy the new bundle over its folder and keep data/. The folder keeps its\n" +
 			"settings.toml, with the address in it. One that has none takes the bundle's first-settings.toml.",
 		Args: arguments(0, 1),
 	}
 	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
+		if ephemeral && membersFile == "" {
+			peer = cmp.Or(peer, cluster.NoPeer)
+		}
 		members, err := membersToEnrol(args, peer, zone, agents, membersFile)
 		if err != nil {
 			return cluster.Change{}, nil, err
+		}
+		for i := range members {
+			members[i].Ephemeral = ephemeral
 		}
 		done, err := admin.EnrolNodes(s.ctx, members, cmp.Or(flags.out, flags.bundlesDir()), flags.replace)
 		return done, func() { s.printBundles(done.Nodes) }, err
@@ -60,6 +69,7 @@ func newEnrolNodeCommand() *cobra.Command {
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&peer, "peer", "", "where other nodes will dial it (default port 7401); its API is on loopback, one port below")
 	cmd.Flags().StringVar(&zone, "zone", "", "its site; with --replace the default is the zone that it had")
+	cmd.Flags().BoolVar(&ephemeral, "ephemeral", false, "for machines that may vanish: they have no vote, and permanent nodes keep their claims")
 	cmd.Flags().StringSliceVar(&agents, "agents", nil, "the names of its agents")
 	cmd.Flags().StringVar(&membersFile, "members", "", membersHelp)
 	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write the bundles (default nodes/ beside the authority's key)")
@@ -81,13 +91,17 @@ func membersToEnrol(args []string, peer, zone string, agents []string, membersFi
 
 func (s *session) printBundles(nodes []cluster.Node) {
 	var table terminal.Table
+	serve := "echomem serve --dir BUNDLE"
 	table.Row("NODE", "PEER", "AGENTS", "BUNDLE")
 	for _, n := range nodes {
-		table.Row(n.Name, n.Peer, len(n.Agents), n.Dir)
+		table.Row(n.Name, cmp.Or(n.Peer, cluster.NoPeer), len(n.Agents), n.Dir)
+		if n.Ephemeral {
+			serve = "echomem serve --dir BUNDLE --peer ADDRESS"
+		}
 	}
 	table.Print(s.out)
-	s.print("\nCopy each bundle to its machine, and run `echomem serve --dir BUNDLE` there.\n"+
-		"An agent's token is in BUNDLE/%s/NAME.key.", node.AgentsDir)
+	s.print("\nCopy each bundle to its machine, and run `%s` there.\n"+
+		"An agent's token is in BUNDLE/%s/NAME.key.", serve, node.AgentsDir)
 }
 
 func newEnrolAgentCommand() *cobra.Command {

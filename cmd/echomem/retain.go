@@ -201,7 +201,7 @@ func fullNodes(s *session) (names []string, nodes int, err error) {
 			names = append(names, m.Name)
 		}
 	}
-	return names, len(roster.Nodes), err
+	return names, len(roster.Filled()), err
 }
 
 // refuseLargeDrop makes a dry run, and fails if the policy would drop over a tenth of what the present one keeps.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ func newRetireCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&unreachable, "unreachable", false, "list the nodes that are silent; needs no key")
+	cmd.Flags().BoolVar(&unreachable, "unreachable", false, "list the permanent nodes that are silent; needs no key")
 	cmd.Flags().BoolVar(&yes, "yes", false, "with --unreachable, retire them all")
 	retire := adminCommand{
 		changesNothing: func() bool { return unreachable && !yes },
@@ -46,9 +47,10 @@ func newRetireCommand() *cobra.Command {
 	return retire.addTo(cmd)
 }
 
-// silentNodes returns the nodes that are silent, and says so if they are most of the lab.
+// silentNodes returns the permanent nodes that are silent, and says so if they are most of the lab.
 func silentNodes(s *session) (silent []client.Member, most bool, err error) {
 	roster, err := s.node.RosterHealth(s.ctx)
+	roster.Nodes = slices.DeleteFunc(roster.Nodes, func(m client.Member) bool { return m.Ephemeral })
 	silent = []client.Member{}
 	for _, member := range roster.Nodes {
 		if member.Health == client.Silent {

@@ -42,7 +42,7 @@ func newRosterCommand() *cobra.Command {
 			row := zonedRows(&table, members)
 			row("ZONE", "NODE", "STATE", "PEER", "VERSION", "AGENTS")
 			for _, member := range members {
-				row(member.Zone, member.Name, member.State, member.Peer, cmp.Or(member.Version, "-"), strings.Join(member.Agents, " "))
+				row(member.Zone, member.Name, member.State+marks(mark(member.Ephemeral, "ephemeral")), member.Peer, cmp.Or(member.Version, "-"), strings.Join(member.Agents, " "))
 			}
 			table.Print(s.out)
 		})
@@ -69,7 +69,7 @@ func healthTable(members []client.Member) *terminal.Table {
 		if m.SeenAt != nil {
 			seen = timeText(*m.SeenAt)
 		}
-		row(m.Zone, m.Name, m.Health, cmp.Or(m.Why, "-"), seen, m.Peer, cmp.Or(m.Version, "-"), strings.Join(m.Warnings, ". "))
+		row(m.Zone, m.Name, string(m.Health)+marks(mark(m.Ephemeral, "ephemeral")), cmp.Or(m.Why, "-"), seen, m.Peer, cmp.Or(m.Version, "-"), strings.Join(m.Warnings, ". "))
 	}
 	return table
 }

@@ -31,7 +31,7 @@ func newStatusCommand() *cobra.Command {
 
 func statusTable(status client.Status) *terminal.Table {
 	table := new(terminal.Table)
-	table.Field("node", fmt.Sprintf("%s, version %s", status.Node, status.Version))
+	table.Field("node", fmt.Sprintf("%s, version %s", status.Node, status.Version)+marks(mark(status.Ephemeral, "ephemeral")))
 	table.Row("feature level", status.FeatureLevel)
 	table.Field("zone", status.Zone+marks(mark(status.ZonesRequired, "the lab requires zones")))
 	table.Field("you are", status.Agent+marks(mark(status.ReadOnly, "read-only")))
@@ -46,6 +46,9 @@ func statusTable(status client.Status) *terminal.Table {
 		table.Field("warning", warning)
 	}
 	table.Field("connected", fmt.Sprintf("%d of %s", status.Connected, terminal.Plural(status.Roster, "node")))
+	if status.EphemeralSlots > 0 {
+		table.Field("ephemeral", fmt.Sprintf("%d running, in %s", status.EphemeralRunning, terminal.Plural(status.EphemeralSlots, "slot")))
+	}
 	if status.SyncedAt != nil {
 		table.Field("synced at", timeText(*status.SyncedAt))
 	}

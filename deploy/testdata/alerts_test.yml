@@ -161,6 +161,7 @@ tests:
       - {series: 'echomem_warning{instance="good", kind="version"}', values: 1x30 0x30}
       - {series: 'echomem_warning{instance="bad", kind="zones"}', values: 1x60}
       - {series: 'echomem_warning{instance="good", kind="zones"}', values: 1x30 0x30}
+      - {series: 'echomem_warning{instance="bad", kind="silent"}', values: 1x60}
       - {series: 'echomem_warning{instance="bad", kind="certificate"}', values: 1x60}
       - {series: 'echomem_warning{instance="good", kind="certificate"}', values: 1x30 0x30}
     alert_rule_test:
@@ -189,6 +190,11 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, kind: zones, severity: warning}
             exp_annotations: {summary: "What is published on bad may not outlast the loss of its site. Its status says why."}
+      - eval_time: 1h
+        alertname: EchomemManySilent
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A third of the permanent nodes are silent. Reads stop at 55%."}
       - eval_time: 1h
         alertname: EchomemCertificate
         exp_alerts:

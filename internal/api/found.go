@@ -20,12 +20,18 @@ func (s *server) routeFounding() {
 		id: "found", method: http.MethodPost, path: "/v1/founding", summary: "Let empty disks begin the lab",
 		takes: jsonOf[client.Founding](s),
 	}, func(c *call, _ *struct{}) (client.Founded, error) {
+		if err := c.mustBePermanent(); err != nil {
+			return client.Founded{}, err
+		}
 		return withJSON(s, c, maxFoundingBytes, func(_ *call, given client.Founding) (client.Founded, error) { return s.found(given, challenge) })
 	})
 	answer(s, route{
 		id: "restored", method: http.MethodPost, path: "/v1/restored", summary: "Say that a whole backup has been imported",
 		publishes: true,
-	}, func(*call, *struct{}) (client.Founded, error) {
+	}, func(c *call, _ *struct{}) (client.Founded, error) {
+		if err := c.mustBePermanent(); err != nil {
+			return client.Founded{}, err
+		}
 		waited, err := s.Mesh.Found(true)
 		return client.Founded{Waited: waited}, err
 	})

@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -33,7 +34,7 @@ func (s *server) getRoster(_ *call, params *rosterParams) (roster client.Roster,
 		if placed, on := members[node.Name]; on && !placed.Retired { // a new key may have only its old one's address
 			node = placed
 		}
-		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Zone: node.Zone, Version: node.Release, FeatureLevel: node.Level, Agents: agents[node.Name]}
+		member := client.Member{Name: node.Name, Peer: node.Address, Host: node.Host, Zone: node.Zone, Ephemeral: node.Ephemeral, Version: node.Release, FeatureLevel: node.Level, Agents: agents[node.Name]}
 		list := &roster.OffRoster
 		switch {
 		case node.Revoked:
@@ -67,8 +68,14 @@ func addHealth(members []client.Member, nodes map[string]health.Node) {
 			m.SeenAt = new(now.Add(-n.Age).Truncate(time.Millisecond))
 		}
 	}
+	concern := func(m client.Member) int {
+		if m.Ephemeral && m.Health == client.Silent { // an empty slot comes last
+			return -1
+		}
+		return int(nodes[m.Name].State)
+	}
 	slices.SortStableFunc(members, func(a, b client.Member) int {
-		return cmp.Or(cmp.Compare(nodes[b.Name].State, nodes[a.Name].State), len(b.Warnings)-len(a.Warnings))
+		return cmp.Or(cmp.Compare(concern(b), concern(a)), len(b.Warnings)-len(a.Warnings))
 	})
 }
 
@@ -105,9 +112,13 @@ func (s *server) takeRecords(c *call, given client.Records) (reply client.Record
 	}
 	ctx, cancel := context.WithTimeout(c, publish.ConfirmDeadline)
 	defer cancel()
-	reply.Status = client.Local
-	if s.Mesh.ConfirmRecords(ctx) {
+	switch s.Mesh.ConfirmRecords(ctx) {
+	case copies.Safe:
 		reply.Status = client.Stored
+	case copies.OneDisk:
+		reply.Status = client.Local
+	case copies.Unkept:
+		err = refuse(client.ProblemUnkept, "%v", publish.ErrUnkept)
 	}
-	return reply, nil
+	return reply, err
 }

@@ -75,8 +75,11 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 
 	peers := n.Mesh.Status()
 	gauge("ready", "1 when ready, 0 while catching up.", oneIf(peers.Ready))
-	gauge("connected_nodes", "Nodes that this node covers, itself included.", float64(peers.Connected))
-	gauge("roster_nodes", "Nodes in the lab.", float64(peers.Roster))
+	gauge("connected_nodes", "Permanent nodes that this node covers, itself included.", float64(peers.Connected))
+	gauge("roster_nodes", "Permanent nodes in the lab.", float64(peers.Roster))
+	gauge("ephemeral", "1 if this node is ephemeral.", oneIf(peers.Ephemeral))
+	gauge("ephemeral_slots", "Ephemeral nodes on the roster, running or not.", float64(peers.Slots))
+	gauge("ephemeral_running", "Those that run within this node's reach.", float64(peers.Filled))
 	gauge("children", "Nodes whose uplink is this node.", float64(peers.Children))
 	gauge("lag_seconds", "The age of synced_at.", peers.Lag.Seconds())
 	counter("link_changes_total", "Uplinks that this node has taken.", float64(peers.LinkChanges))

@@ -53,6 +53,7 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 	loosened, loosenedAt := s.loosened()
 	return client.Status{
 		Node: s.Node, Retired: self.Retired, Version: s.Version, FeatureLevel: s.Registry.View().Level(), Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
+		Ephemeral: peers.Ephemeral, EphemeralSlots: peers.Slots, EphemeralRunning: peers.Filled,
 		Zone: self.Zone, ZonesRequired: s.Registry.View().ZonesRequired(),
 		State: stateOf(peers), Reason: reasonOf(peers), Warnings: warningsOf(peers), View: c.view(),
 		Claims: stats.Claims, Expired: s.Store.Expired(), Pending: stats.Pending, Findings: stats.Findings,

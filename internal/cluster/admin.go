@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -71,7 +72,7 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if replace {
 		check = checkNoneRevoked
 	}
-	if err := check(registry.View(), members); err != nil {
+	if err := cmp.Or(checkEphemeralLevel(registry.View(), members), check(registry.View(), members)); err != nil {
 		return Change{}, err
 	}
 	bundles, records, err := newBundles(a.authority, members, registry.View())
@@ -182,19 +183,22 @@ func (a *Admin) RevokeNode(ctx context.Context, name string) (Change, error) {
 	if status.Node == name {
 		return Change{}, fmt.Errorf("%s cannot be trusted to spread its own revocation; point ECHOMEM_API at another node", name)
 	}
-	return a.endNodes(ctx, a.authority.RevokeNode, name)
+	return a.endNodes(ctx, a.authority.RevokeNode, func(*identity.View, []string) error { return nil }, name)
 }
 
 // Retire takes nodes off the roster. No count changes.
 func (a *Admin) Retire(ctx context.Context, names ...string) (Change, error) {
-	change, err := a.endNodes(ctx, a.authority.Retire, names...)
+	change, err := a.endNodes(ctx, a.authority.Retire, checkPermanentStays, names...)
 	change.Retired = names
 	return change, err
 }
 
-func (a *Admin) endNodes(ctx context.Context, sign func(string) ([]byte, error), names ...string) (Change, error) {
+func (a *Admin) endNodes(ctx context.Context, sign func(string) ([]byte, error), check func(*identity.View, []string) error, names ...string) (Change, error) {
 	registry, err := a.records(ctx)
 	if err != nil {
+		return Change{}, err
+	}
+	if err := check(registry.View(), names); err != nil {
 		return Change{}, err
 	}
 	records := make([][]byte, len(names))
@@ -284,7 +288,7 @@ func (a *Admin) sendEndingWith(ctx context.Context, records, last [][]byte) (Cha
 
 func checkUnused(view *identity.View, members []Member) error {
 	holders := map[string]string{}
-	for _, n := range view.Roster() {
+	for _, n := range view.Permanent() {
 		holders[normalAddress(n.Address)] = n.Name
 	}
 	for _, m := range members {

@@ -30,7 +30,7 @@ type bundle struct {
 // host is the `host` setting of the node before, if that had one and was at the same machine's address.
 func (b bundle) host() string {
 	was := identity.NormalHost(Node{Peer: b.before.Address}.Host())
-	if was != identity.NormalHost(Node{Peer: b.Peer}.Host()) || was == b.before.Host {
+	if b.Ephemeral || was != identity.NormalHost(Node{Peer: b.Peer}.Host()) || was == b.before.Host {
 		return ""
 	}
 	return b.before.Host
@@ -44,11 +44,11 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 	bundles := make([]bundle, len(members))
 	var records [][]byte
 	for i, m := range members {
-		key, err := authority.EnrolNodeAt(m.Name, m.Peer)
+		before, _ := lab.Node(m.Name)
+		key, err := enrolNode(authority, &m, before)
 		if err != nil {
 			return nil, nil, err
 		}
-		before, _ := lab.Node(m.Name)
 		if m.Zone, err = zoneFor(m, before, lab); err != nil {
 			return nil, nil, err
 		}
@@ -59,7 +59,7 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 		*b = bundle{Member: m, key: key, before: before}
 		records = append(records, key.Record())
 		// A name that has run keeps its place on the roster. Otherwise the others would take themselves for the whole lab.
-		if before.Address != "" {
+		if before.Address != "" && !m.Ephemeral {
 			sign := key.JoiningAddress
 			if lab.Established(before) { // its disk may hold what no other does, so the lab must go on counting it
 				sign = key.Address
@@ -109,7 +109,7 @@ func enrolAsBefore(authority *identity.Authority, lab *identity.View, name, node
 
 // describe gives the bundle's entry in a manifest, its folder being under parent.
 func (b bundle) describe(parent string) Node {
-	n := Node{Name: b.Name, Dir: filepath.Join(parent, b.Name), API: "http://" + b.API, Peer: b.Peer}
+	n := Node{Name: b.Name, Dir: filepath.Join(parent, b.Name), API: "http://" + b.API, Peer: b.Peer, Ephemeral: b.Ephemeral}
 	for _, agent := range b.agents {
 		n.Agents = append(n.Agents, Agent{Name: agent.Name(), Token: agent.Token, ReadOnly: agent.ReadOnly()})
 	}

@@ -39,6 +39,8 @@ type Node struct {
 	API    string  `json:"api"`
 	Peer   string  `json:"peer"`
 	Agents []Agent `json:"agents"`
+	// Ephemeral is set if its folder is a slot for one machine after another.
+	Ephemeral bool `json:"ephemeral,omitzero"`
 }
 
 // Agent is an agent's name and its secret.

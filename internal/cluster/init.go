@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/release"
@@ -24,8 +25,8 @@ func Init(dir string, plan Plan) (*Cluster, error) {
 // mistake itself for the whole lab before it has met the others. Given the
 // authority of a lost lab, the new one accepts the old one's records and blocks.
 func Found(dir string, founders []Member, authority *identity.Authority) (*Cluster, error) {
-	if len(founders) == 0 {
-		return nil, errors.New("a lab needs at least one node")
+	if !slices.ContainsFunc(founders, func(m Member) bool { return !m.Ephemeral }) {
+		return nil, errors.New("a lab needs at least one node that is permanent")
 	}
 	for _, name := range []string{ManifestFile, AuthorityFile} {
 		if err := checkAbsent(filepath.Join(dir, name)); err != nil {

@@ -39,10 +39,20 @@ type Member struct {
 	Agents    []string
 	// Zone is its site, if it has one.
 	Zone string
+	// Ephemeral is set for a node that may vanish. It may have no Peer until it runs.
+	Ephemeral bool
 }
+
+// NoPeer stands for the address of an ephemeral node that is to be given one at each start.
+const NoPeer = "-"
 
 // NewMember places a node at HOST or HOST:PORT. Its API is on loopback, one port below.
 func NewMember(name, peer string, agents []string) (Member, error) {
+	if peer == NoPeer {
+		m, err := NewMember(name, DefaultHost, agents)
+		m.Peer = ""
+		return m, err
+	}
 	host, port, err := net.SplitHostPort(peer)
 	if err != nil {
 		host, port = strings.Trim(peer, "[]"), strconv.Itoa(DefaultPort+1)
@@ -66,8 +76,9 @@ func NewMember(name, peer string, agents []string) (Member, error) {
 
 // Plan describes a lab of numbered nodes. A zero field other than Nodes takes its default.
 type Plan struct {
-	Nodes         int
-	AgentsPerNode int
+	// Nodes are permanent. So many Ephemeral ones follow them.
+	Nodes, Ephemeral int
+	AgentsPerNode    int
 	// Hosts get the nodes in turn.
 	Hosts []string
 	// Zones get the hosts in turn or, on one host, the nodes.
@@ -89,10 +100,12 @@ func (p Plan) Members() ([]Member, error) {
 	if p.Port == 0 {
 		p.Port = DefaultPort
 	}
+	permanent := p.Nodes
+	p.Nodes += min(p.Ephemeral, maxPort)
 	switch {
-	case p.Nodes < 1 || p.AgentsPerNode < 1:
+	case permanent < 1 || p.Ephemeral < 0 || p.AgentsPerNode < 1:
 		return nil, errors.New("a lab needs at least one node, and a node at least one agent")
-	case p.Port < 1 || p.Nodes > (maxPort+1-p.Port)/2:
+	case p.Port < 1 || max(permanent, p.Nodes) > (maxPort+1-p.Port)/2:
 		return nil, fmt.Errorf("%d nodes need two ports each, which do not fit between %d and %d", p.Nodes, p.Port, maxPort)
 	case len(p.Hosts) > 1 && len(p.Zones) > len(p.Hosts):
 		return nil, fmt.Errorf("%d hosts cannot be in %d zones", len(p.Hosts), len(p.Zones))
@@ -111,7 +124,7 @@ func (p Plan) Members() ([]Member, error) {
 		if members[i], err = NewMember(name, net.JoinHostPort(host, strconv.Itoa(p.Port+2*i+1)), agents); err != nil {
 			return nil, err
 		}
-		members[i].Zone = p.zoneOf(i)
+		members[i].Zone, members[i].Ephemeral = p.zoneOf(i), i >= permanent
 		if p.APIOnHosts {
 			members[i].API = net.JoinHostPort(host, strconv.Itoa(p.Port+2*i))
 		}
@@ -198,7 +211,10 @@ func headerError(line int, host string) error {
 func checkDistinct(members []Member) error {
 	seen := map[string]bool{}
 	for _, m := range members {
-		uses := []string{"node " + m.Name, "address " + normalAddress(m.Peer)}
+		uses := []string{"node " + m.Name}
+		if m.Peer != "" {
+			uses = append(uses, "address "+normalAddress(m.Peer))
+		}
 		for _, agent := range m.Agents {
 			uses = append(uses, "agent "+agent)
 		}

@@ -36,7 +36,8 @@ func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 	if err != nil {
 		return Upgrade{}, err
 	}
-	roster, err := node.Roster(ctx)
+	roster, err := node.RosterHealth(ctx)
+	roster.Nodes = roster.Filled() // the next machine in a slot brings its own release
 	u := Upgrade{Level: status.FeatureLevel, Next: max(status.FeatureLevel, release.Level), Behind: []string{}}
 	counts := map[Release]int{}
 	for _, n := range roster.Nodes {

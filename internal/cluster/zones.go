@@ -46,7 +46,7 @@ func checkZonesReady(view *identity.View) error {
 
 // zoneFor gives a member's zone, which is that of the node before it unless it names one.
 func zoneFor(m Member, before identity.Node, lab *identity.View) (string, error) {
-	if m.Zone == "" && before.Zone == "" && lab.ZonesRequired() {
+	if m.Zone == "" && before.Zone == "" && !m.Ephemeral && lab.ZonesRequired() {
 		return "", fmt.Errorf("the lab requires zones, so node %s needs one: give --zone, or zone=NAME on its line", m.Name)
 	}
 	if m.Zone == "" {
@@ -74,7 +74,7 @@ func foundZones(authority *identity.Authority, registry *identity.Registry) erro
 // zonesWithout says what becomes of publishes if taking these nodes off the roster leaves one zone of several.
 func zonesWithout(view *identity.View, names []string) string {
 	var left []string
-	for _, n := range view.Roster() {
+	for _, n := range view.Permanent() {
 		if !slices.Contains(names, n.Name) && n.Zone != "" && !slices.Contains(left, n.Zone) {
 			left = append(left, n.Zone)
 		}

@@ -104,7 +104,12 @@ func (a *Authority) EnrolNode(name string) (*NodeKey, error) { return a.EnrolNod
 
 // EnrolNodeAt is EnrolNode for a node that the others are to look for at an address until it has announced itself.
 func (a *Authority) EnrolNodeAt(name, hostPort string) (*NodeKey, error) {
-	key, err := a.enrol(statement{Kind: nodeEnrolment, Name: name, Address: hostPort})
+	return a.enrolNode(statement{Name: name, Address: hostPort})
+}
+
+func (a *Authority) enrolNode(s statement) (*NodeKey, error) {
+	s.Kind = nodeEnrolment
+	key, err := a.enrol(s)
 	if err != nil {
 		return nil, err
 	}

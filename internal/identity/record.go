@@ -109,6 +109,8 @@ type statement struct {
 	Earlier uint64 `cbor:"26,keyasint,omitempty"`
 	// Zone is the site that an address is in.
 	Zone string `cbor:"27,keyasint,omitempty"`
+	// Ephemeral marks the enrolment of a node that may vanish.
+	Ephemeral bool `cbor:"28,keyasint,omitempty"`
 }
 
 // follows returns how much an enrolment's signer knew of the revocations of one kind.
@@ -252,6 +254,7 @@ func (s statement) validate() error {
 	switch s.Kind {
 	case nodeEnrolment:
 		allowed.Name, allowed.Key, allowed.Follows, allowed.Founder = s.Name, s.Key, s.Follows, s.Founder
+		allowed.Ephemeral = s.Ephemeral
 		if allowed.Address, err = s.Address, CheckName(s.Name); err == nil && s.Address != "" {
 			err = CheckAddress(s.Address)
 		}

@@ -26,7 +26,7 @@ func (v *View) lastToLeave(retired []Node) []Node {
 	}
 	tookJoined := map[int]bool{}
 	for id, announced := range v.addresses {
-		if enrolment := v.byID[id]; enrolment != nil && !announced.Joining && !v.node(enrolment).Revoked {
+		if enrolment := v.byID[id]; enrolment != nil && !enrolment.Ephemeral && !announced.Joining && !v.node(enrolment).Revoked {
 			tookJoined[first(enrolment)] = true
 		}
 	}

@@ -34,6 +34,8 @@ type Node struct {
 	Retired, Revoked bool
 	// Joining is set until a node that is no founder has first been level with the lab.
 	Joining bool
+	// Ephemeral is set if it has no vote, and its disk is no copy.
+	Ephemeral bool
 }
 
 // Agent is an agent's latest enrolment.
@@ -80,6 +82,7 @@ type View struct {
 	zonesRequired    bool
 	lastIssued       uint64 // among the authority's records
 	roster, awaited  []Node
+	permanent        []Node
 	rekeyed          map[string]bool
 	digests          digests
 	signers          func() map[claim.EnrolmentID]Signer
@@ -137,19 +140,20 @@ func newView(records []*record) *View {
 			v.awaited = append(v.awaited, n)
 		}
 		switch n = v.inPlace(n); {
-		case n.Revoked || n.Address == "":
+		case n.Revoked || n.Address == "" || n.Retired && n.Ephemeral:
 		case n.Retired:
 			retired = append(retired, n)
 		default:
 			v.roster = append(v.roster, n)
 		}
 	}
-	if !slices.ContainsFunc(v.roster, func(n Node) bool { return !n.Joining }) { // only the retired hold the lab's claims
+	if !slices.ContainsFunc(v.roster, func(n Node) bool { return !n.Joining && !n.Ephemeral }) { // only the retired hold the lab's claims
 		v.roster = append(v.roster, v.lastToLeave(retired)...)
 	}
 	slices.SortFunc(v.roster, func(a, b Node) int {
 		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
 	})
+	v.permanent = slices.DeleteFunc(slices.Clone(v.roster), func(n Node) bool { return n.Ephemeral })
 	v.policies = policiesOf(v.retentions)
 	v.digests, v.signers = digestsOf(v.records), sync.OnceValue(v.allSigners)
 	return v
@@ -162,7 +166,7 @@ func (v *View) inPlace(n Node) Node {
 		return n
 	}
 	before := v.node(v.placed[n.Name])
-	before.Enrolment, before.Rank, before.Expected = n.Enrolment, n.Rank, n.Expected
+	before.Enrolment, before.Rank, before.Expected, before.Ephemeral = n.Enrolment, n.Rank, n.Expected, n.Ephemeral
 	return before
 }
 
@@ -232,7 +236,7 @@ func (v *View) revokedAt(enrolment *record) uint64 {
 
 func (v *View) node(enrolment *record) Node {
 	n := Node{
-		Name: enrolment.Name, Enrolment: enrolment.id, Expected: enrolment.Address,
+		Name: enrolment.Name, Enrolment: enrolment.id, Expected: enrolment.Address, Ephemeral: enrolment.Ephemeral,
 		Rank: sha256.Sum256(append([]byte(rankDomain), enrolment.Key[:]...)),
 	}
 	_, n.Retired = v.ended(enrolment, retirement, n.Name)

@@ -25,9 +25,9 @@ func (a *Authority) RequireZones() ([]byte, error) { return a.issue(statement{Ki
 // ZonesRequired reports whether the lab has that record.
 func (v *View) ZonesRequired() bool { return v.zonesRequired }
 
-// Zones lists the roster's zones, and its nodes that have none. Both are sorted.
+// Zones lists the roster's zones, and its permanent nodes that have none. Both are sorted.
 func (v *View) Zones() (zones, unplaced []string) {
-	for _, n := range v.roster {
+	for _, n := range v.permanent {
 		if n.Zone == "" {
 			unplaced = append(unplaced, n.Name)
 		} else {
@@ -43,7 +43,7 @@ func (v *View) Zones() (zones, unplaced []string) {
 // a claim on its disk may be in any zone that has a node, and both would then be lost together.
 func (v *View) MayEnter(n Node, zone string) bool {
 	occupies := func(o Node) bool { return o.Name != n.Name && o.Zone == zone }
-	return !v.zonesRequired || n.Address == "" || n.Zone == zone || !slices.ContainsFunc(v.roster, occupies)
+	return !v.zonesRequired || n.Ephemeral || n.Address == "" || n.Zone == zone || !slices.ContainsFunc(v.permanent, occupies)
 }
 
 // Enter has the node's later announcements name a zone.

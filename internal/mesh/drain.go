@@ -112,14 +112,14 @@ func (m *Mesh) checkHolders() error {
 		return fmt.Errorf("%w: %s", ErrNoHolder, ended)
 	}
 	view := m.registry.View()
-	stays := func(n identity.Node) bool { return n.Name != m.self.Name() && !n.Retired && !n.Revoked }
+	stays := func(n identity.Node) bool { return n.Name != m.self.Name() && !n.Retired && !n.Revoked && !n.Ephemeral }
 	switch {
 	case slices.ContainsFunc(view.Roster(), stays):
 		return nil
 	case slices.ContainsFunc(view.Nodes(), stays):
 		return errors.New("no other node has joined the lab: those that are enrolled have not run, or have not reached this one")
 	}
-	return fmt.Errorf("%w: the lab has none; enrol and start one, or keep the claims with `echomem export`", ErrNoHolder)
+	return fmt.Errorf("%w: the lab has none that is permanent; enrol and start one, or keep the claims with `echomem export`", ErrNoHolder)
 }
 
 // handOver makes one handover after another, each to a new host.

@@ -19,7 +19,7 @@ var ErrFounded = errors.New("this node has been part of a running lab, and has l
 // foundsItself reports whether a folder that has never run may begin the lab unasked, as a founder's may just after the lab is made.
 func foundsItself(dir string, view *identity.View, self identity.Node, now time.Time) bool {
 	_, err := os.Lstat(filepath.Join(dir, AwaitFoundFile))
-	return errors.Is(err, os.ErrNotExist) && !self.Joining && now.Sub(view.FirstIssued()).Abs() <= recordsFreshFor
+	return errors.Is(err, os.ErrNotExist) && !self.Joining && !self.Ephemeral && now.Sub(view.FirstIssued()).Abs() <= recordsFreshFor
 }
 
 // Found takes the operator's word that what this node holds is all that the lab is to begin with. The node is then

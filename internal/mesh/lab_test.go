@@ -18,6 +18,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/retention"
@@ -210,10 +211,13 @@ func (n *node) publish(count, bodyBytes int) []claim.ID {
 	return ids
 }
 
-func (n *node) confirm(timeout time.Duration, ids []claim.ID) []bool {
+func (n *node) confirm(timeout time.Duration, ids []claim.ID) (safe []bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return n.mesh.Confirm(ctx, ids, nil, nil)
+	for _, safety := range n.mesh.Confirm(ctx, ids, nil, nil) {
+		safe = append(safe, safety == copies.Safe)
+	}
+	return safe
 }
 
 func (n *node) digest() (digest [32]byte) {

@@ -196,18 +196,19 @@ func (m *Mesh) takeLeftOut(collector cuts.Collector) {
 	}
 }
 
-// Confirm sends accepted or pending claims on their way, and reports for each whether a second node has flushed it, with
-// all its ancestors if it is accepted. That node is on another host and in another zone if the roster has one, and is asked afresh. In a lab
-// of one node every answer is true. Confirm keeps asking until all are confirmed, ctx ends or no other zone answers, and the rest count in OneCopy.
+// Confirm sends accepted or pending claims on their way, and reports how well each is kept, with all its ancestors if it is
+// accepted. Its two disks are on different hosts and in different zones if the roster has those, and peers are asked afresh.
+// Confirm keeps asking until all are confirmed, ctx ends or no other zone answers, and the rest count in OneCopy.
 // The blocks of the accepted ones, if given, need not be read back. It calls meanwhile, unless that is nil, between asking and waiting.
-func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool {
+func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []copies.Safety {
 	r, _ := m.await(ctx, meanwhile, func(now time.Duration, done func()) *copies.Request {
 		return m.machine.Confirm(now, append([]claim.ID(nil), ids...), blocks, done)
 	})
-	if r == nil {
-		return make([]bool, len(ids))
+	kept := make([]copies.Safety, len(ids))
+	for i := range kept {
+		kept[i] = m.safety(r, i)
 	}
-	return r.Held
+	return kept
 }
 
 // Acknowledge notes accepted claims before a caller is told of them. No peer covers this node from then on without them.
@@ -217,10 +218,21 @@ func (m *Mesh) Acknowledge(ids []claim.ID) {
 	m.machine.Acknowledge(ids)
 }
 
-// ConfirmRecords reports whether a second node has stored all of this node's membership records by ctx's end.
-func (m *Mesh) ConfirmRecords(ctx context.Context) bool {
-	r, complete := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
-	return complete && !r.CutOff
+// safety is Request.Safety, for a request that is nil if the mesh had stopped.
+func (m *Mesh) safety(r *copies.Request, i int) copies.Safety {
+	switch {
+	case r != nil:
+		return r.Safety(i)
+	case m.self.Ephemeral():
+		return copies.Unkept
+	}
+	return copies.OneDisk
+}
+
+// ConfirmRecords is Confirm for all of this node's membership records.
+func (m *Mesh) ConfirmRecords(ctx context.Context) copies.Safety {
+	r, _ := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
+	return m.safety(r, 0)
 }
 
 // await starts a request, unless the mesh has stopped, and waits until it is complete or ctx ends.

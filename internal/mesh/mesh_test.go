@@ -11,6 +11,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -37,7 +38,7 @@ func TestOneNodeNeedsNobody(t *testing.T) {
 	l := newLab(t, 1)
 	l.start(l.nodes...)
 	l.nodes[0].publish(3, 10)
-	if !l.nodes[0].mesh.ConfirmRecords(context.Background()) {
+	if l.nodes[0].mesh.ConfirmRecords(context.Background()) != copies.Safe {
 		t.Error("records are not confirmed")
 	}
 }
@@ -120,7 +121,7 @@ func TestANewcomerJoinsAndARevokedNodeIsCutOff(t *testing.T) {
 
 	_, err := l.nodes[1].registry.Add(l.RevokeNode("newcomer"))
 	l.must(err)
-	if !l.nodes[1].mesh.ConfirmRecords(t.Context()) {
+	if l.nodes[1].mesh.ConfirmRecords(t.Context()) != copies.Safe {
 		t.Fatal("no peer has the revocation")
 	}
 	for _, n := range l.nodes {

@@ -21,7 +21,10 @@ type Status struct {
 	Doubted bool
 	// Lost is set while the node's disk has lost claims, and neither a sound disk nor the operator has made up for that.
 	Lost bool
-	// Connected counts the nodes of the Roster whose acknowledgements from before SyncedAt this node holds, itself included.
+	// Ephemeral is set if this node is. Slots counts the lab's ephemeral nodes, and Filled those that run within its reach.
+	Ephemeral     bool
+	Slots, Filled int
+	// Roster counts the permanent nodes, and Connected those whose acknowledgements from before SyncedAt this node holds, itself included.
 	Connected, Roster int
 	SyncedAt          time.Time
 	// Lag is the time since SyncedAt.
@@ -51,6 +54,7 @@ func (m *Mesh) Status() Status {
 	status := Status{
 		Ready: s.Ready, Reason: s.Reason, Unknown: s.Unknown, Doubted: s.Doubted, Lost: s.Lost, Warnings: *s.Warnings,
 		Connected: s.Connected, Roster: s.Roster, OneCopy: s.OneCopy + m.store.LeftOut(),
+		Ephemeral: s.Ephemeral, Slots: s.Slots, Filled: s.Filled,
 		BytesSent: m.sockets.sent.Load(), BytesReceived: m.sockets.received.Load(),
 		Uplink: s.Uplinks[0], SecondUplink: s.Uplinks[1], Children: s.Children, LinkChanges: s.LinkChanges, Repaired: s.Repaired,
 	}

@@ -56,5 +56,5 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		state.api.ServeHTTP(w, r)
 		return
 	}
-	api.Unavailable(state.reason, len(g.registry.View().Roster())).ServeHTTP(w, r)
+	api.Unavailable(state.reason, len(g.registry.View().Permanent())).ServeHTTP(w, r)
 }

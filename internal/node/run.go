@@ -39,6 +39,8 @@ const (
 // Options say how to run a node. Only Dir is required.
 type Options struct {
 	Dir string
+	// Peer is HOST[:PORT], in place of that setting.
+	Peer string
 	// AssumeReady skips catching up, for this start alone: a store that is
 	// reopened after damage may have lost claims, and always catches up.
 	AssumeReady bool
@@ -91,6 +93,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, n.close()) }()
 	n.migration = n.former(n.FS)
 	if err := n.judgeRecords(); err != nil {
+		return err
+	}
+	if n.AssumeReady && n.key.Ephemeral() {
+		return errors.New("an ephemeral node cannot stand for the lab; use --assume-ready on a permanent one")
+	}
+	if n.settings, err = n.settings.at(n.Peer); err != nil {
 		return err
 	}
 	if err := n.takeZone(); err != nil {

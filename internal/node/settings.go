@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,8 @@ const (
 	settingsVersion = 1
 
 	// defaultAPI is where a node serves HTTP unless its settings say otherwise.
-	defaultAPI = "127.0.0.1:7400"
+	defaultAPI      = "127.0.0.1:7400"
+	defaultPeerPort = "7401"
 )
 
 // Settings are what an operator may change about a node. They are read at each start.
@@ -53,7 +55,7 @@ type Settings struct {
 	TLSKey  string `toml:"tls_key,omitempty"`
 }
 
-// readSettings reads a settings file, and fills in the defaults.
+// readSettings reads a settings file. The defaults that follow from Peer are left to Settings.at.
 func readSettings(path string) (Settings, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -94,10 +96,7 @@ func parseSettings(file io.Reader) (Settings, error) {
 	if s.Version == 0 {
 		return s, fmt.Errorf("the line `version = %d` is missing", settingsVersion)
 	}
-	if err := s.check(); err != nil {
-		return s, err
-	}
-	return s.withDefaults(), nil
+	return s, s.check()
 }
 
 // checkSetOnce refuses two spellings of one name. The decoder matches names in any letter case, and would take the last.
@@ -137,7 +136,7 @@ func adviceOn(line string) string {
 }
 
 func (s Settings) check() error {
-	if err := identity.CheckAddress(s.Peer); err != nil {
+	if err := identity.CheckAddress(s.Peer); err != nil && s.Peer != "" {
 		return fmt.Errorf("peer: %w", err)
 	}
 	if _, _, err := net.SplitHostPort(s.API); err != nil {
@@ -161,7 +160,20 @@ func (s Settings) check() error {
 	return nil
 }
 
-// withDefaults derives Host and Listen from a checked Peer. A node known by a
+// at returns the settings of a node that runs at HOST[:PORT] or, if that is empty, at its Peer. Without a port, Peer's stays.
+func (s Settings) at(peer string) (Settings, error) {
+	if _, _, err := net.SplitHostPort(peer); err != nil && peer != "" {
+		_, port, _ := net.SplitHostPort(s.Peer)
+		peer = net.JoinHostPort(strings.Trim(peer, "[]"), cmp.Or(port, defaultPeerPort))
+	}
+	s.Peer = cmp.Or(peer, s.Peer)
+	if s.Peer == "" {
+		return s, fmt.Errorf("peer: this node has no address for others to dial; give --peer HOST[:PORT], or set peer in %s", SettingsFile)
+	}
+	return s.withDefaults(), s.check()
+}
+
+// withDefaults derives Host and Listen from Peer. A node known by a
 // DNS name listens on every interface, because many machines resolve their own
 // name to a loopback address.
 func (s Settings) withDefaults() Settings {

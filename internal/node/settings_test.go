@@ -11,7 +11,7 @@ import (
 func TestSettingsAsPeopleSaveThem(t *testing.T) {
 	const clean = "version = 1\npeer = 'rack4.lab.example:7401'\npending_bytes = 1_000_000\n"
 	want := Settings{
-		Version: 1, API: "127.0.0.1:7400", Peer: "rack4.lab.example:7401", Listen: ":7401", Host: "rack4.lab.example", PendingBytes: 1e6,
+		Version: 1, API: "127.0.0.1:7400", Peer: "rack4.lab.example:7401", PendingBytes: 1e6,
 	}
 	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 	for _, text := range []string{clean, "\ufeff" + clean, strings.ReplaceAll(clean, "\n", "\r\n\r\n"), strings.TrimSpace(clean), wide} {
@@ -34,11 +34,11 @@ func TestBadSettingsAreRefusedByCause(t *testing.T) {
 		"":                                  "`version = 1` is missing",
 		"version = 2\nnew = true":           "version 2 is unknown",
 		"version = 1\npeer = 'h:1'\nap = 1": `line 3: there is no setting "ap"`,
-		"version = 1\npeer = 'h:1'\nPeer = 'h:2'":   "line 3: Peer sets peer a second time",
-		"version = 1\npeer = h:1":                   "peer goes in straight quotes",
-		"version = 1\npeer = 'h:1'\ntls_cert = 'c'": "must be set together",
-		"version = 1":                     "peer: address",
-		"version = 1\npeer = '0.0.0.0:1'": "one machine",
+		"version = 1\npeer = 'h:1'\nPeer = 'h:2'":                  "line 3: Peer sets peer a second time",
+		"version = 1\npeer = h:1":                                  "peer goes in straight quotes",
+		"version = 1\npeer = 'h:1'\ntls_cert = 'c'":                "must be set together",
+		"version = 1\npeer = 'x'":                                  "peer: address",
+		"version = 1\npeer = '0.0.0.0:1'":                          "one machine",
 		"version = 1\npeer = 'h:1'\napi = 'http://127.0.0.1:7400'": "api must be HOST:PORT",
 		"version = 1\npeer = 'h:1'\npending_bytes = -1":            "cannot be negative",
 		"version = 1\npeer = 'h:1'\npending_bytes = '2GiB'":        "pending_bytes is a plain number",
@@ -73,4 +73,18 @@ func FuzzSettings(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", settings, again, err)
 		}
 	})
+}
+
+func TestThePeerFlagMovesTheHostAndTheSocketToo(t *testing.T) {
+	for _, c := range []struct{ setting, flag, want string }{
+		{"rack4.lab.example:9000", "", "rack4.lab.example:9000 rack4.lab.example :9000"},
+		{"rack4.lab.example:9000", "192.0.2.7", "192.0.2.7:9000 192.0.2.7 192.0.2.7:9000"},
+		{"", "[2001:db8::7]", "[2001:db8::7]:7401 2001:db8::7 [2001:db8::7]:7401"},
+		{"", "spot.lab.example:80", "spot.lab.example:80 spot.lab.example :80"},
+	} {
+		s, err := Settings{API: defaultAPI, Peer: c.setting}.at(c.flag)
+		if got := s.Peer + " " + s.Host + " " + s.Listen; got != c.want || err != nil {
+			t.Errorf("%+v gave %s, %v", c, got, err)
+		}
+	}
 }

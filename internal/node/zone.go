@@ -14,7 +14,7 @@ import (
 func (n *node) takeZone() error {
 	view := n.registry.View()
 	self := view.NodeOf(n.key.Enrolment())
-	if n.settings.Zone == "" && view.ZonesRequired() {
+	if n.settings.Zone == "" && !self.Ephemeral && view.ZonesRequired() {
 		return fmt.Errorf(`the lab requires zones, and this node has none: add a line such as zone = "east" to %s`, filepath.Join(n.dir, SettingsFile))
 	}
 	if view.MayEnter(self, n.settings.Zone) {

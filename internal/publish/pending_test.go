@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -22,12 +23,12 @@ type fullPeer struct{ room chan struct{} }
 
 func (fullPeer) Acknowledge([]claim.ID) {}
 
-func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
+func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []copies.Safety {
 	meanwhile()
 	if len(accepted) < len(ids) {
 		<-m.room
 	}
-	return slices.Repeat([]bool{true}, len(ids))
+	return slices.Repeat([]copies.Safety{copies.Safe}, len(ids))
 }
 
 func newPublisher(t *testing.T, peer Mesh) (*Publisher, *identity.AgentKey) {
@@ -99,13 +100,13 @@ type latePeer struct {
 
 func (latePeer) Acknowledge([]claim.ID) {}
 
-func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []bool {
+func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []copies.Safety {
 	meanwhile()
 	if m.unasked.Add(int32(len(accepted)-len(ids))) == 0 {
 		m.answer()
 	}
 	<-m.Done()
-	return slices.Repeat([]bool{true}, len(ids))
+	return slices.Repeat([]copies.Safety{copies.Safe}, len(ids))
 }
 
 // On a node that is cut off, one wait after the other would take twice ConfirmDeadline.

@@ -13,6 +13,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -27,10 +28,10 @@ const MostKept = 8 << 10
 type Mesh interface {
 	// Acknowledge is given every claim that a caller is to be told is accepted, before it is told.
 	Acknowledge(ids []claim.ID)
-	// Confirm reports, for each accepted or pending id, whether a second node has flushed it.
+	// Confirm reports, for each accepted or pending id, how well it is kept once this node has flushed it.
 	// Every claim that a caller is promised must go through it, even if ctx has ended.
 	// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile between asking and waiting.
-	Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []bool
+	Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []copies.Safety
 }
 
 // Config is what a Publisher is made from.
@@ -120,6 +121,7 @@ type Outcome struct {
 // ancestors unless it is Pending. It then survives any crash or power cut. One that is Copied is flushed in the same way
 // on a second node too, which is on another host and in another zone if the lab has one, and so survives the loss of either. The two
 // flushes run side by side. Publish waits for the second until ConfirmDeadline, and for its own however long that takes.
+// On an ephemeral node, a permanent node's disk stands in for its own.
 //
 // After an error, any of the claims may be stored or not. Publishing them again is safe.
 func (p *Publisher) Publish(ctx context.Context, r Request) (_ []*Outcome, err error) {
@@ -261,8 +263,11 @@ func (p *Publisher) flush(ctx context.Context, taken []*Outcome, asked func()) (
 		asked()
 		err = p.Store.Sync()
 	}
-	for i, copied := range p.Mesh.Confirm(ctx, ids, accepted, meanwhile) {
-		taken[i].Copied = copied
+	for i, safety := range p.Mesh.Confirm(ctx, ids, accepted, meanwhile) {
+		taken[i].Copied = safety == copies.Safe
+		if safety == copies.Unkept {
+			taken[i].Err = ErrUnkept
+		}
 	}
 	return err
 }

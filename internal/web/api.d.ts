@@ -189,6 +189,7 @@ interface Roster {
     name: string;
     host: string;
     version?: string;
+    ephemeral?: boolean;
     health: "ok" | "slow" | "catching_up" | "silent";
     why?: string;
     seen_at?: string;

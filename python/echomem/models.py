@@ -345,6 +345,10 @@ class NodeStatus(View):
     """In this lab a 201 means flushed in two zones."""
     far_horizon: datetime | None = None
     """Under a policy with a total, no finding is kept for its count from before it."""
+    ephemeral: bool = False
+    ephemeral_slots: int = 0
+    """The lab's ephemeral nodes, which `connected` and `roster` leave out."""
+    ephemeral_running: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -379,6 +383,8 @@ class Member:
     warnings: tuple[str, ...] = ()
     zone: str | None = None
     """The site that it has announced."""
+    ephemeral: bool = False
+    """It is a slot for machines that may vanish, so its silence is no fault."""
 
 
 def format_time(time: datetime) -> str:

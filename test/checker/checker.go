@@ -15,6 +15,8 @@ import (
 
 // Options says what the history itself cannot.
 type Options struct {
+	// Ephemeral names the nodes that are no part of the roster which they report, and so may cover none of it.
+	Ephemeral []string
 	// AgreeWithin is how long the nodes may take to agree once faults and load have ended.
 	AgreeWithin time.Duration
 	// ClockError is how far a node's clock may be from the recorder's, apart from a recorded skew.

@@ -18,7 +18,7 @@ func (k *checker) viewOf(e *history.Event) view {
 	switch {
 	case said == nil || e.Code == http.StatusServiceUnavailable:
 		return v
-	case said.Connected < 1 || said.Connected > said.Roster || said.SyncedAt == 0 && e.Op != history.Publish && e.Code/100 == 2:
+	case said.Connected < 1 && !slices.Contains(k.Ephemeral, e.Node) || said.Connected > said.Roster || said.SyncedAt == 0 && e.Op != history.Publish && e.Code/100 == 2:
 		k.fail(Interface, e, "%d whose headers say %+v", e.Code, *said)
 		return v
 	case said.SyncedAt == 0:

@@ -82,7 +82,7 @@ func (l *Lab) renewPolicy(first int) {
 
 // Enrol enrols n more nodes through node 0, each with one agent and a host of its own, and
 // returns their numbers. It starts none. Fifty or more need Isolate.
-func (l *Lab) Enrol(n int) (nodes []int) {
+func (l *Lab) Enrol(n int, flags ...string) (nodes []int) {
 	l.t.Helper()
 	port, first := FreePorts(l.t, 2*n), len(l.Nodes)
 	if port == highestPort {
@@ -99,7 +99,7 @@ func (l *Lab) Enrol(n int) (nodes []int) {
 	}
 	path := filepath.Join(l.Dir, "members.txt")
 	l.must(os.WriteFile(path, []byte(members.String()), 0o600))
-	l.Administer(0, "enrol", "node", "--members", path)
+	l.Administer(0, append([]string{"enrol", "node", "--members", path}, flags...)...)
 	for _, node := range added {
 		key, err := os.ReadFile(filepath.Join(l.Dir, node.Dir, "agents", node.Agents[0].Name+".key"))
 		l.must(err)

@@ -48,6 +48,8 @@ type Lab struct {
 	Plan
 	Dir   string
 	Nodes []httpapi.Node
+	// Ephemeral names those of EnrolEphemeral.
+	Ephemeral []string
 	// Recorder, if set, is told of each fault.
 	Recorder *history.Recorder
 	// StopAgents ends the load on a node until resume is called.

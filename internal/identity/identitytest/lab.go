@@ -39,6 +39,9 @@ func (l *Lab) AddNode(name, hostPort string) *identity.NodeKey {
 	return key
 }
 
+// Keep adds a record that the Authority has issued.
+func (l *Lab) Keep(record []byte) { l.keep(record, nil) }
+
 // AddAgent enrols an agent on a node.
 func (l *Lab) AddAgent(name, node string) *identity.AgentKey {
 	l.t.Helper()

@@ -36,7 +36,7 @@ type Table struct {
 	config   Config
 	roster   *roster.Roster
 	readings []reading // by rank; this node's own is not kept
-	// hosts numbers each rank's host, from 0 to hostCount.
+	// hosts numbers each permanent node's host, from 0 to hostCount.
 	hosts     []int32
 	hostCount int
 
@@ -80,6 +80,9 @@ func (t *Table) follow() {
 	numbers := map[string]int32{}
 	t.hosts = make([]int32, r.Len())
 	for rank := range r.Nodes {
+		if r.Nodes[rank].Ephemeral {
+			continue
+		}
 		host := r.Nodes[rank].Host
 		if _, known := numbers[host]; !known {
 			numbers[host] = int32(len(numbers))

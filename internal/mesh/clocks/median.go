@@ -22,16 +22,22 @@ const (
 )
 
 // Median is the outcome of the hosts' vote. It holds whatever this node's wall clock does next.
+// Ephemeral nodes have no vote, since a fleet that is made from one image may share one fault.
 type Median struct {
 	// low and high are the zeros of the two middle hosts, which are one if there is an odd number.
 	low, high int64
 	Hosts     int
+	// voteless is set if this node is ephemeral.
+	voteless bool
 }
+
+// binds reports whether the vote outweighs this node's own clock.
+func (m Median) binds() bool { return m.Hosts >= MinHosts || m.voteless && m.Hosts > 0 }
 
 // Lab returns the lab's time, given this node's monotonic and wall clocks. Of two middle hosts it takes the earlier, so
 // that half of the lab cannot make a claim look old.
 func (m Median) Lab(steady time.Duration, wall time.Time) time.Time {
-	if m.Hosts < MinHosts {
+	if !m.binds() {
 		return wall
 	}
 	return time.UnixMicro(m.low + steady.Microseconds())
@@ -40,7 +46,7 @@ func (m Median) Lab(steady time.Duration, wall time.Time) time.Time {
 // Dating returns wall, unless most hosts put it out by more than Tolerance, and else the nearest time that they allow.
 func (m Median) Dating(steady time.Duration, wall time.Time) time.Time {
 	own := wall.UnixMicro() - steady.Microseconds()
-	if nearest := min(max(own, m.low), m.high); m.Hosts >= MinHosts && differ(own, nearest, Tolerance) {
+	if nearest := min(max(own, m.low), m.high); m.binds() && differ(own, nearest, Tolerance) {
 		return time.UnixMicro(nearest + steady.Microseconds())
 	}
 	return wall
@@ -75,6 +81,9 @@ func (t *Table) Median() Median {
 func (t *Table) vote(age time.Duration) Median {
 	votes := t.votes[:0]
 	for rank, r := range t.readings {
+		if t.roster.Nodes[rank].Ephemeral {
+			continue
+		}
 		if rank == t.roster.Rank {
 			votes = append(votes, vote{t.hosts[rank], t.ownZero()})
 		} else if t.counts(r, age) {
@@ -98,7 +107,7 @@ func (t *Table) vote(age time.Duration) Median {
 	if len(hosts) == 0 {
 		return Median{}
 	}
-	return Median{hosts[(len(hosts)-1)/2].zero, hosts[len(hosts)/2].zero, len(hosts)}
+	return Median{hosts[(len(hosts)-1)/2].zero, hosts[len(hosts)/2].zero, len(hosts), t.roster.Self.Ephemeral}
 }
 
 func (t *Table) counts(r reading, age time.Duration) bool {

@@ -96,6 +96,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
 		ours := !p.Copy || p.Node == r.Self.Name || r.RankOf(home) == r.Len()
+		ours = ours || home.Ephemeral && !r.Self.Ephemeral // its node may have vanished
 		// A node that has just lost a peer may be cut off from the parent of an old copy, which has been accepted and has expired.
 		return ours && (listed == nil || p.ID.Clock() >= horizon)
 	}

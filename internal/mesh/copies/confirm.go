@@ -226,9 +226,14 @@ func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.C
 	}
 	lacked, wasLevel, before := r.lacking, r.level, len(r.open)
 	r.lacking, r.level = false, msg.Level
+	holder, firsts := l.Peer(), r.firsts
+	if r.first != nil {
+		holder = new(*holder) // the link's follows the roster
+	}
 	for at, i := range part.indexes {
-		r.Held[i] = r.Held[i] || held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
-		r.lacking = r.lacking || !r.Held[i]
+		has := held[at] == wire.Accepted || r.needs != nil && held[at] >= r.needs[i]
+		r.Held[i] = r.Held[i] || has && c.placement().credit(holder, r, i)
+		r.lacking = r.lacking || !r.Held[i] && !has
 		if held[at] == wire.Pooled && !r.handover {
 			p.vouched++
 		}
@@ -245,10 +250,13 @@ func (c *Copies) noteAnswer(p *peer, part part, held []wire.Holding, msg *wire.C
 		progress = progress || len(msg.Missing) > 0 && !slices.Equal(r.parents, msg.Missing)
 		r.parents = msg.Missing
 	}
+	safe := len(r.open) == 0 && (len(r.ids) > 0 || c.placement().credit(holder, r, 0))
+	progress = progress || r.firsts > firsts
 	switch {
-	case len(r.open) == 0 && (msg.Level || !r.handover):
+	case safe && (msg.Level || !r.handover):
 		r.Holder = *l.Peer()
 		c.complete(r)
+	case r.firsts > firsts && !r.lacking && c.awaited(r):
 	case progress || r.lacking && !lacked || r.drain && r.level && !wasLevel:
 		r.dueAt = 0
 	case r.drain && r.lacking: // each try sends the same blocks

@@ -62,6 +62,11 @@ type Request struct {
 	Full []string
 
 	ids []claim.ID
+	// confirmed is set once all of them, and the records, are Safe.
+	confirmed bool
+	// first is nil unless this is an ephemeral node's publish. It has the first holder of each id, or of the records, and firsts counts those found.
+	first  []*identity.Node
+	firsts int
 	// blocks has the claims of a publish if all were accepted at cut, and given the peers that have been sent those.
 	blocks wire.Blocks
 	cut    retention.Cut
@@ -114,6 +119,7 @@ type Copies struct {
 	// placed is of the last roster that was asked about.
 	placed placement
 	reach  reach
+	signs  signs
 	// spanning spaces the dials to a zone that has no link.
 	spanning backoff
 
@@ -141,7 +147,7 @@ func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
 
 // Unspread returns the claims for which this process has found no second copy. Do not write to it.
 func (c *Copies) Unspread() []wire.Prefix {
-	if c.links.Roster().Alone() {
+	if c.placement().alone {
 		return nil
 	}
 	return c.unspread
@@ -162,11 +168,15 @@ func (c *Copies) Confirm(ids []claim.ID, blocks []claim.Block, done func()) *Req
 	r := &Request{done: done, cut: c.host.Own(), began: c.links.Now()}
 	r.begin(ids, c.host.Head())
 	c.requests = append(c.requests, r)
-	if c.links.Roster().Alone() && !c.host.Listening() && !c.placement().required {
+	if c.links.Roster().Self.Ephemeral {
+		r.first = make([]*identity.Node, max(1, len(ids)))
+	}
+	if c.placement().alone && !c.host.Listening() && !c.placement().required {
 		for i := range r.Held {
 			r.Held[i] = true
 		}
 		c.lone += uint64(len(ids))
+		c.host.Hurry()
 		c.complete(r)
 	} else if len(ids) > 0 {
 		c.offer(r, blocks)
@@ -239,7 +249,7 @@ func (c *Copies) Stop() uint64 {
 }
 
 func (c *Copies) complete(r *Request) {
-	r.over = true
+	r.over, r.confirmed = true, true
 	r.done()
 }
 
@@ -266,11 +276,12 @@ func (c *Copies) doubtLog() {
 	c.lone += c.host.Head()
 }
 
-// noteDepartures doubts the whole log when any node leaves the roster, or comes to share this one's zone, since no node
+// noteDepartures doubts the whole log when any permanent node leaves the roster, or comes to share this one's zone, since no node
 // remembers who has which second copy.
 func (c *Copies) noteDepartures() {
 	r := c.links.Roster()
-	if r.Hash != c.followed.Hash && slices.Contains(r.OrderOf(c.followed.Keys), -1) {
+	gone := func(n identity.Node) bool { return r.RankOf(n) == r.Len() }
+	if r.Hash != c.followed.Hash && slices.ContainsFunc(c.followed.View.Permanent(), gone) {
 		c.doubtLog()
 	} else if r != c.followed && c.placement().narrows(placementOf(c.followed)) {
 		c.doubtLog()
@@ -283,7 +294,7 @@ func (c *Copies) noteDepartures() {
 func (c *Copies) Advance() {
 	c.noteDepartures()
 	c.forgetClosed()
-	if !c.links.Roster().Alone() {
+	if !c.placement().alone {
 		c.makeUp()
 		c.advanceAudit()
 	}
@@ -325,8 +336,15 @@ func (c *Copies) makeUp() {
 }
 
 // handOverLog makes up for so many lone claims, and the first of the unspread ones.
-func (c *Copies) handOverLog(lone uint64, known int) {
-	c.makingUp = c.handOver(&Request{done: func() { c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil }})
+// An ephemeral node needs two holders for that.
+func (c *Copies) handOverLog(lone uint64, known int, holders ...identity.Node) {
+	c.makingUp = c.handOver(&Request{excluded: holders, done: func() {
+		if c.links.Roster().Self.Ephemeral && len(holders) == 0 && !c.placement().single {
+			c.handOverLog(lone, known, c.makingUp.Holder)
+			return
+		}
+		c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil
+	}})
 	c.makingUp.begin(nil, c.host.Head())
 }
 

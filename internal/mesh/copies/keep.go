@@ -46,6 +46,8 @@ type Keeper struct {
 	// forward is that of package spread, and admit that of package cuts.
 	forward func([]claim.ID, []claim.Block)
 	admit   func(from retention.Cut) func(clock uint64) bool
+	// acknowledge is that of package receipts.
+	acknowledge func([]claim.ID)
 	// A deposit is in each of these in turn. Storing and flushing each have a job under way unless they are empty.
 	queued, storing, stored, flushing []*deposit
 	queuedBytes                       int
@@ -65,8 +67,8 @@ type Keeper struct {
 }
 
 // NewKeeper returns a Keeper with nothing to do.
-func NewKeeper(t *links.Table, s Store, forward func([]claim.ID, []claim.Block), admit func(retention.Cut) func(uint64) bool) *Keeper {
-	return &Keeper{links: t, store: s, forward: forward, admit: admit, unanswered: map[*links.Link]int{}, senders: map[*links.Link]bool{}}
+func NewKeeper(t *links.Table, s Store, forward func([]claim.ID, []claim.Block), admit func(retention.Cut) func(uint64) bool, acknowledge func([]claim.ID)) *Keeper {
+	return &Keeper{links: t, store: s, forward: forward, admit: admit, acknowledge: acknowledge, unanswered: map[*links.Link]int{}, senders: map[*links.Link]bool{}}
 }
 
 // Leave has answers say, until a moment, that this node's disk may be about to go.
@@ -165,9 +167,21 @@ func (k *Keeper) storeGroup() {
 			for i := 0; i < len(own) && len(d.answer.Missing) < maxIDs; i++ {
 				d.answer.Missing = append(d.answer.Missing, own[i].Missing...)
 			}
+			if d.link.Peer().Ephemeral {
+				k.answerFor(d)
+			}
 			d.msg, d.blocks, k.stored = nil, nil, append(k.stored, d)
 		}
 	})
+}
+
+// answerFor acknowledges an ephemeral node's accepted claims as this node's own, since no watermark but this one's speaks for them.
+func (k *Keeper) answerFor(d *deposit) {
+	for i, held := range d.answer.Held {
+		if held == wire.Accepted {
+			k.acknowledge(d.msg.IDs[i : i+1])
+		}
+	}
 }
 
 func (k *Keeper) forwardPending(d *deposit, results []store.Result) {

@@ -213,6 +213,12 @@ func (c *Copies) ask(r *Request) {
 	}
 	best.waiting, best.usedAt = append(best.waiting, r), now
 	wait := best.patience(allowed)
+	if r.first != nil && r.asking == nil {
+		if second := c.partner(best, r, allowed); second != nil {
+			second.waiting, second.usedAt = append(second.waiting, r), now
+			wait = max(wait, second.patience(allowed))
+		}
+	}
 	if !r.handover {
 		wait = min(wait, lastHedge)
 	}

@@ -14,7 +14,7 @@ const (
 	reclaimLinks, pageClaims = 4, 4 * maxIDs
 )
 
-// A reclaim asks every other node, once, for the pending claims that were signed here. Only a node that may have lost some
+// A reclaim asks every other permanent node, once, for the pending claims that were signed here. Only a node that may have lost some
 // makes one, since it would undo a purge.
 type reclaim struct {
 	// owed names the nodes that have yet to answer, and queue those of them that are still to be dialled in this round.
@@ -72,7 +72,7 @@ func (c *Copies) AdvanceReclaim() {
 		r.rounds.fail(c.links.Now())
 	}
 	for ; len(r.queue) > 0 && len(r.links) < reclaimLinks; r.queue = r.queue[1:] {
-		if n, _ := roster.View.Node(r.queue[0]); n.Name == roster.Self.Name || roster.RankOf(n) == roster.Len() {
+		if n, _ := roster.View.Node(r.queue[0]); n.Name == roster.Self.Name || n.Ephemeral || roster.RankOf(n) == roster.Len() {
 			r.settle(r.queue[0])
 		} else {
 			r.links = append(r.links, c.links.Dial(n, wire.Copy))

@@ -29,9 +29,20 @@ func (c *Copies) CutOff() bool { return c.reach.cutOffAt != 0 && c.links.Now() >
 
 // reached takes a sign of life from a peer.
 func (c *Copies) reached(n *identity.Node) {
-	if c.suits(n, nil) {
-		c.reach = reach{heardAt: c.links.Now()}
+	if !c.suits(n, nil) {
+		return
 	}
+	if at := c.reachedAt(n, c.links.Now()); c.links.Now() < at+quietAfter {
+		c.reach = reach{heardAt: at}
+	}
+}
+
+// reachedAt takes a sign that n was running at a moment, and returns when enough zones are known by it to have been. An ephemeral node needs two.
+func (c *Copies) reachedAt(n *identity.Node, at time.Duration) time.Duration {
+	if c.links.Roster().Self.Ephemeral {
+		return c.signs.note(sign{n.Zone, at})
+	}
+	return at
 }
 
 // spanZones keeps one link to each of a few zones, and dials another zone if there are fewer. All of its nodes may have
@@ -86,7 +97,7 @@ func (c *Copies) advanceReach() {
 		return
 	}
 	for _, r := range c.requests {
-		if !r.over && !r.handover {
+		if !r.over && !r.handover && r.firsts == len(r.first) {
 			c.Cancel(r)
 			r.CutOff = true
 			r.done()
@@ -99,7 +110,7 @@ func (c *Copies) tryZones() {
 	now, nodes := c.links.Now(), c.links.Roster().Nodes
 	for rank := range nodes {
 		if n := &nodes[rank]; c.suits(n, nil) {
-			c.reach.heardAt = max(c.reach.heardAt, c.host.Watermark(n))
+			c.reach.heardAt = max(c.reach.heardAt, c.reachedAt(n, c.host.Watermark(n)))
 		}
 	}
 	if now < c.reach.heardAt+quietAfter {

@@ -38,6 +38,8 @@ type entry struct {
 	excused bool
 	// joining is set until the node has first been level. In a lab with none but such nodes, it is not set.
 	joining bool
+	// ephemeral is set if no answer speaks for the node. What it acknowledges is on a permanent node's disk.
+	ephemeral bool
 	// countsAt is when the node, having joined or returned, starts to count against a ready node that does not cover it.
 	countsAt time.Duration
 }
@@ -87,7 +89,7 @@ func New(now time.Duration, r *roster.Roster, trusted bool) *Table {
 // Follow moves to a new roster.
 func (t *Table) Follow(now time.Duration, r *roster.Roster) {
 	entries := make([]entry, r.Len())
-	founded := slices.ContainsFunc(r.Nodes, func(n identity.Node) bool { return !n.Joining })
+	founded := slices.ContainsFunc(r.View.Permanent(), func(n identity.Node) bool { return !n.Joining })
 	for rank, old := range t.roster.OrderOf(r.Keys) {
 		if old >= 0 {
 			entries[rank] = t.entries[old]
@@ -99,6 +101,7 @@ func (t *Table) Follow(now time.Duration, r *roster.Roster) {
 			entries[rank].countsAt = now + Lifetime
 		}
 		entries[rank].joining = founded && r.Nodes[rank].Joining
+		entries[rank].ephemeral = r.Nodes[rank].Ephemeral
 	}
 	t.roster, t.entries = r, entries
 	t.change()
@@ -143,6 +146,11 @@ func Moment(at time.Duration, age byte) time.Duration {
 		return 0
 	}
 	return at - time.Duration(age&^untrustedBit-1)*ageUnit
+}
+
+// Covers reports whether the watermark of a rank is trusted, and still counts.
+func (t *Table) Covers(rank int, now time.Duration) bool {
+	return rank < len(t.entries) && t.entries[rank].covered(now)
 }
 
 // MedianAge returns that of the watermarks of the others in this node's trees, up to Lifetime, or 0 if there are none.
@@ -225,7 +233,7 @@ func (t *Table) Merge(at time.Duration, ages []byte, unproven roster.Set, order 
 
 // ListedBy notes the nodes on a peer's roster.
 func (t *Table) ListedBy(peer *identity.Node, order roster.Order) {
-	if rank := t.roster.RankOf(*peer); rank < len(t.entries) && !t.entries[rank].joining && slices.Contains(order, int32(t.roster.Rank)) {
+	if rank := t.roster.RankOf(*peer); rank < len(t.entries) && !t.entries[rank].joining && !peer.Ephemeral && slices.Contains(order, int32(t.roster.Rank)) {
 		t.known = true
 	}
 }

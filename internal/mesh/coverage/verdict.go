@@ -25,8 +25,9 @@ type Verdict struct {
 	// Established is set while the node is ready, or was so as a heal began and is still in trees with enough of the lab.
 	// It then keeps its part in the trees, the pulls and the cuts, which a node that is refilling leaves to others.
 	Established bool
-	// Connected counts the roster's nodes that are covered, this one included. Oldest is the oldest watermark among
-	// the others, or 0.
+	// Roster counts the permanent nodes, and Connected those that are covered, this one included. Oldest is the oldest
+	// watermark among the others, or 0.
+	Roster    int
 	Connected int
 	Oldest    time.Duration
 	// Recovering is set from the first sign of a heal until enough watermarks are from after the last. AfterHeal lasts until
@@ -88,7 +89,7 @@ func (t *Table) Trusted() bool { return t.trusted }
 // Unproven reports whether that disk may be an old image all the same.
 func (t *Table) Unproven() bool { return t.unproven }
 
-// tally counts the nodes that take part in fractions: all but those that are joining or excused.
+// tally counts the nodes that take part in fractions: all but those that are ephemeral, joining or excused.
 type tally struct {
 	counted int
 	// covered are those with a trusted watermark that is still good. Spared are not, but count only from lately.
@@ -99,12 +100,19 @@ type tally struct {
 	unproven, together int
 	// members are those in this node's tree, and recovered those with a watermark from after the last sign of a heal.
 	members, recovered int
+	// refilled is set if an ephemeral node has a watermark from after since, and its disk was not empty or old.
+	refilled bool
 }
 
 // sound counts the nodes that are level, though any one machine be on an old image.
 func (n *tally) sound() int { return n.level + n.unproven - n.together }
 
 func (n *tally) majority() bool { return 2*n.sound() > n.counted }
+
+// admits reports whether a node that has lost nothing which counts may answer.
+func (n *tally) admits(metReady bool) bool {
+	return metReady && enough(n.level, n.counted) || n.majority()
+}
 
 // SetMembers takes the nodes in this one's tree.
 func (t *Table) SetMembers(members roster.Set) { t.members, t.stale, t.median = members, true, 0 }
@@ -124,7 +132,10 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	switch {
 	case t.failure != nil:
 		v.Reason = "it has fallen behind because it cannot write: " + t.failure.Error()
-	case t.blank && n.unmet == 0 && n.level+n.unproven == 0:
+	case t.roster.Self.Ephemeral && (!t.admitted || n.counted == 0): // its own disk's past matters to nobody
+		v.Earned = n.counted > 0 && n.admits(t.metReady)
+		v.Reason = fmt.Sprintf("it is ephemeral, and is in sync with %d of %d permanent nodes; it waits for %d%% of them", n.level, n.counted, readyPercent)
+	case t.blank && n.unmet == 0 && n.level+n.unproven == 0 && !n.refilled:
 		v.Listening = true
 		v.Reason = "its disk is empty, and it has met none that it can trust; if the lab is new, run `echomem found`, and if it has lost every disk, `echomem restore`"
 	case !t.admitted && n.unmet == 0 && n.sound() == 0 && now < t.listenUntil:
@@ -134,7 +145,7 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 		v.Earned = n.majority() || n.unmet == 0
 		v.Reason = "its machine has restarted or its disk was unmounted, so that may be an old image; it waits to be in sync with a majority and one more machine, or with all the other nodes" + t.unmet()
 	case !t.admitted && t.trusted:
-		v.Earned = t.metReady && enough(n.level, n.counted) || n.majority()
+		v.Earned = n.admits(t.metReady)
 		v.Reason = fmt.Sprintf("it has started or paused, and is in sync with %d of %d nodes; it waits for a majority, or for %d%% with a peer that answers reads", n.level, n.counted, readyPercent)
 	case !t.admitted:
 		v.Earned = n.majority() || n.unmet == 0
@@ -171,6 +182,11 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 	unprovenOn := map[string]int{}
 	for rank := range t.entries {
 		e, self := &t.entries[rank], rank == t.roster.Rank
+		if e.ephemeral {
+			n.refilled = n.refilled || e.at >= t.since && (!e.untrusted || e.unproven)
+			continue
+		}
+		v.Roster++
 		covered := self || e.covered(now)
 		if covered && (!self || !t.duplicated) {
 			v.Connected++
@@ -214,11 +230,11 @@ func (t *Table) count(now time.Duration, v *Verdict) (n tally) {
 // they may be the rest of its lab under new keys.
 func (t *Table) awaits(rank int) bool {
 	e := &t.entries[rank]
-	return rank != t.roster.Rank && e.at < t.since && (e.counts() || t.roster.Self.Retired && !e.excused)
+	return !e.ephemeral && rank != t.roster.Rank && e.at < t.since && (e.counts() || t.roster.Self.Retired && !e.excused)
 }
 
 // counts reports whether a node takes part in fractions.
-func (e *entry) counts() bool { return !e.joining && !e.excused }
+func (e *entry) counts() bool { return !e.joining && !e.excused && !e.ephemeral }
 
 // unmet names some of the nodes that an untrusted node has not been level with. Scripts look for the word "ready" in a
 // node's status, so a name that holds it is only counted.

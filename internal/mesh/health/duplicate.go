@@ -44,6 +44,9 @@ type other struct {
 // suspect notes that a process has run in a place, and is not known to have ended.
 func (t *Table) suspect(place uint64, address string) {
 	d := &t.duplicate
+	if t.links.Roster().Self.Ephemeral { // no answer speaks for it, so an earlier process can hide nothing
+		return
+	}
 	ended := place == 0 || place == t.own.Place || slices.Contains(t.config.Ended, place)
 	if !ended && (d.informed || !t.config.Moved) && (d.other == nil || d.other.place != place) {
 		t.setOther(&other{place: place, address: address})
@@ -128,8 +131,10 @@ func (t *Table) Past(stopping bool) volume.Past {
 	return past
 }
 
-func (o *other) warning() string {
+func (o *other) warning(ephemeral bool) string {
 	switch {
+	case o != nil && ephemeral:
+		return fmt.Sprintf("a second machine runs this bundle, at %s; their agents count as the same origins, so counts may be too low", o.address)
 	case o != nil && o.proved:
 		return fmt.Sprintf("a second process runs with this node's key, as on a copy of its folder, and gives its address as %s; "+
 			"no answer covers this node until one of the two is stopped and the other has noticed, or is restarted", o.address)

@@ -68,7 +68,7 @@ type Table struct {
 	// greeted holds what each link's Hello stood for.
 	greeted map[*links.Link]greeting
 
-	reviewedAt, reportedAt, visitedAt time.Duration
+	startedAt, reviewedAt, reportedAt, visitedAt time.Duration
 	// seekAt is when it next looks for a node that is awaited, or 0 while none is.
 	seekAt    time.Duration
 	wasReady  bool
@@ -86,7 +86,7 @@ func New(t *links.Table, c Config) *Table {
 	table := &Table{
 		links: t, config: c, own: wire.Report{Key: roster.Key(self), Process: t.Process(), Place: c.Place, Address: self.Address},
 		reports: map[uint64]entry{}, sent: map[*links.Link]uint64{}, greeted: map[*links.Link]greeting{},
-		warnings: new(Warnings), distances: distances{}, duplicate: duplicate{settled: c.Past.Settled},
+		startedAt: t.Now(), warnings: new(Warnings), distances: distances{}, duplicate: duplicate{settled: c.Past.Settled},
 	}
 	table.suspect(c.Past.Place, c.Past.Address)
 	return table

@@ -78,6 +78,22 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 	return nodes
 }
 
+// absentWarning says that the lab is near to stopping its reads. Its words do not change with the number, or all nodes would report each change.
+func (t *Table) absentWarning() string {
+	r, silent := t.links.Roster(), 0
+	for rank := range r.Nodes {
+		heard, _ := t.config.Clocks.Heard(rank)
+		if n := &r.Nodes[rank]; rank != r.Rank && !n.Ephemeral && !n.Joining && t.links.Now() > max(heard, t.startedAt)+silentAfter {
+			silent++
+		}
+	}
+	if silent == 0 || 3*silent < r.Permanent() {
+		return ""
+	}
+	return "a third or more of the permanent nodes are silent, and reads stop at 55%; `echomem retire --unreachable` lists them. " +
+		"Retire those that are gone for good, and enrol machines that come and go with --ephemeral"
+}
+
 // Witnesses returns the links by which this node can judge its own network: one to each peer that it sends live claims or
 // heartbeats, and that has not blamed its own. A keeper sends too little to those that it keeps for.
 func (t *Table) Witnesses() (ids []links.ID) {

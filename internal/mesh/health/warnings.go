@@ -21,11 +21,12 @@ const (
 	Version
 	Certificate
 	Zones
+	Absent
 	kinds
 )
 
 func (k Kind) String() string {
-	return [...]string{"clock", "duplicate", "unreachable", "version", "certificate", "zones"}[k]
+	return [...]string{"clock", "duplicate", "unreachable", "version", "certificate", "zones", "silent"}[k]
 }
 
 // Warnings holds the text of each Kind, or nothing. A value that has been handed out does not change.
@@ -42,7 +43,7 @@ func (t *Table) Warnings() *Warnings { return t.warnings }
 // review brings the warnings up to date. Each is logged as it begins and as it ends, however its words change between.
 func (t *Table) review() {
 	next := Warnings{
-		Clock: t.config.Clocks.Warning(), Duplicate: t.duplicate.other.warning(),
+		Clock: t.config.Clocks.Warning(), Duplicate: t.duplicate.other.warning(t.links.Roster().Self.Ephemeral), Absent: t.absentWarning(),
 		Unreachable: t.dials.warning(t.links), Version: versions(t.links.Strangers()), Zones: t.zonesWarning(),
 	}
 	if t.config.Certificate != nil {
@@ -109,7 +110,7 @@ func (d *dials) warning(t *links.Table) string {
 	}
 	var silent []string
 	for _, name := range slices.Sorted(maps.Keys(d.failed)) {
-		if peer, _ := t.Roster().View.Node(name); t.Roster().RankOf(peer) < t.Roster().Len() {
+		if peer, _ := t.Roster().View.Node(name); !peer.Ephemeral && t.Roster().RankOf(peer) < t.Roster().Len() {
 			cause := d.failed[name]
 			silent = append(silent, fmt.Sprintf("%s at %s (%s)", name, peer.Address, strings.TrimSpace(cause[strings.LastIndex(cause, ":")+1:])))
 		}

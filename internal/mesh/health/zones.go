@@ -29,7 +29,7 @@ func (d distances) note(l *links.Link) {
 func (d distances) far(r *roster.Roster) bool {
 	timed, far := 0, 0
 	for rank := range r.Nodes {
-		if least := d[r.Nodes[rank].Name]; least.address == r.Nodes[rank].Address {
+		if least := d[r.Nodes[rank].Name]; least.address == r.Nodes[rank].Address && !r.Nodes[rank].Ephemeral {
 			timed++
 			if least.roundTrip > farTrip {
 				far++
@@ -43,12 +43,12 @@ func (d distances) far(r *roster.Roster) bool {
 func (t *Table) zonesWarning() string {
 	r := t.links.Roster()
 	switch required := r.View.ZonesRequired(); {
-	case required && r.Self.Zone == "":
+	case required && r.Self.Zone == "" && !r.Self.Ephemeral:
 		return "the lab requires zones and this node has none, so its publishes get 202; set zone in its settings, and restart it. " +
 			"It enters a zone that has other nodes once a node outside that has all of its claims"
 	case t.config.CutOff != nil && t.config.CutOff():
 		return "no node in another zone answers, so publishes get 202, and are lost if this zone is; if the other zones are gone, enrol a node in a new one"
-	case !required && t.distances.far(r):
+	case !required && !r.Self.Ephemeral && t.distances.far(r):
 		return "some peers are over " + farTrip.String() + " away and the lab does not require zones, so both copies of a 201 may be in one site; " +
 			"set each node's zone, and run `echomem zones require`"
 	}

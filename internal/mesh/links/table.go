@@ -163,7 +163,7 @@ func (t *Table) Admit(peer identity.Node) ID {
 	}
 	if len(earlier) >= maxLinksPerPeer {
 		t.Drop(earlier[0], "the peer has made too many newer links")
-	} else if len(t.links) >= maxLinks {
+	} else if len(t.links) >= t.mostLinks() {
 		return 0
 	}
 	if !t.roster.View.Admits(peer.Enrolment) {
@@ -173,6 +173,14 @@ func (t *Table) Admit(peer identity.Node) ID {
 	l := t.add(peer)
 	t.Connected(l, 0)
 	return l.id
+}
+
+// mostLinks leaves a permanent node room for a copy link from each ephemeral one.
+func (t *Table) mostLinks() int {
+	if t.roster.Self.Ephemeral {
+		return maxLinks
+	}
+	return maxLinks + t.roster.Len() - t.roster.Permanent()
 }
 
 // Sent notes that all messages for a link have been written, and reports whether any part was waiting for that.

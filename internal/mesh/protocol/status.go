@@ -18,11 +18,13 @@ type Status struct {
 	// Doubted is set while the node's disk is empty or old, or may be.
 	Doubted bool
 	// Lost is that of package coverage.
-	Lost     bool
-	Roster   int
-	Time     clocks.Median
-	Warnings *health.Warnings
-	OneCopy  uint64
+	Lost bool
+	// Ephemeral is set if this node is. Slots counts the roster's ephemeral nodes, and Filled those in this one's trees.
+	Ephemeral     bool
+	Slots, Filled int
+	Time          clocks.Median
+	Warnings      *health.Warnings
+	OneCopy       uint64
 	// Uplinks names the node above this one in each tree. It is empty at that tree's root.
 	Uplinks  [wire.Trees]string
 	Children int
@@ -40,10 +42,12 @@ func (m *Machine) Covered(peer identity.Node) time.Duration {
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
 func (m *Machine) Status() Status {
 	s := Status{
-		Verdict: m.verdict, Unknown: m.coverage.Unknown(), Roster: m.links.Roster().Len(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
+		Verdict: m.verdict, Unknown: m.coverage.Unknown(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
 		Doubted: !m.coverage.Trusted() || m.coverage.Unproven(), Time: m.clocks.Median(), Warnings: m.health.Warnings(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(), Lost: m.coverage.Lost(), Polled: m.poll.Granted(),
 	}
+	r := m.links.Roster()
+	s.Ephemeral, s.Slots, s.Filled = r.Self.Ephemeral, r.Len()-r.Permanent(), m.tree.Ephemeral()
 	for tree, up := range m.tree.Uplinks() {
 		if up != nil {
 			s.Uplinks[tree] = up.Peer().Name

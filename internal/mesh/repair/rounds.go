@@ -41,6 +41,7 @@ type Rounds struct {
 	repair *Repair
 	// pass is the nodes left in this pass, and contacts those outside the tree that have answered. Both are keys.
 	pass, contacts                 []uint64
+	passes                         int
 	nextStep, nextVisit, nextAudit time.Duration
 	auditsUplink, putOff, healing  bool
 }
@@ -136,11 +137,11 @@ func (r *Rounds) visit(s Standing) {
 	r.nextVisit = min(max(r.nextVisit, t.Now()-slack), t.Now()+gap)
 	for looks := t.Roster().Len(); looks > 0 && r.nextVisit <= t.Now(); looks-- {
 		if len(r.pass) == 0 {
-			r.pass = r.shuffled()
+			r.pass, r.passes = r.shuffled(), r.passes+1
 		}
 		peer, stale := r.outside(r.pass[0], s.Members)
 		r.pass = r.pass[1:]
-		if stale {
+		if stale && (kind == CatchUp || !s.Ready || !r.skips(peer)) {
 			r.repair.Pull(peer, kind)
 		}
 		// Only a seeker that is behind hurries past a peer that is in sync, or all that had finished would fall on the few that had not.
@@ -151,6 +152,12 @@ func (r *Rounds) visit(s Standing) {
 	if kind == CatchUp && t.Due(r.nextVisit) { // nobody is stale
 		r.nextVisit = t.After(gap)
 	}
+}
+
+// skips reports whether this pass leaves out a peer. An ephemeral slot that has long been empty is tried in every other one.
+func (r *Rounds) skips(peer *identity.Node) bool {
+	t := r.repair.links
+	return peer.Ephemeral && t.Now() > r.repair.host.Watermark(peer)+links.ShunFor && (r.passes+t.Roster().RankOf(*peer)+t.Roster().Rank)%2 == 0
 }
 
 // audit compares with a random member or, every other time, the uplink, which may be unable to dial this node.
@@ -194,11 +201,11 @@ func (r *Rounds) watchForHeal(healing bool) {
 	t, stale := r.repair.links, 0
 	for rank := range t.Roster().Nodes {
 		peer := &t.Roster().Nodes[rank]
-		if rank != t.Roster().Rank && !peer.Joining && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence {
+		if rank != t.Roster().Rank && !peer.Joining && !peer.Ephemeral && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence {
 			stale++
 		}
 	}
-	if stale > 1 && 4*stale >= t.Roster().Len() {
+	if (stale > 1 || t.Roster().Permanent() < t.Roster().Len()) && 4*stale >= t.Roster().Permanent() {
 		r.repair.seek()
 	}
 }

@@ -65,6 +65,19 @@ func (r *Roster) Joining() (n int) {
 	return n
 }
 
+// Permanent returns the number of nodes that are not ephemeral.
+func (r *Roster) Permanent() int { return len(r.View.Permanent()) }
+
+// EphemeralIn returns the number of ephemeral nodes in a set.
+func (r *Roster) EphemeralIn(s Set) (n int) {
+	for rank := range r.Nodes {
+		if r.Nodes[rank].Ephemeral && s.Has(rank) {
+			n++
+		}
+	}
+	return n
+}
+
 // Alone reports whether the roster has no other node.
 func (r *Roster) Alone() bool { return r.Len() == 0 || r.Len() == 1 && r.Rank == 0 }
 

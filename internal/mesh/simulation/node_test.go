@@ -164,9 +164,14 @@ func (n *node) wipe() { n.replaceDisk(nil, protocol.State{}) }
 
 func (n *node) replaceDisk(log []int32, state protocol.State) {
 	n.kill()
-	n.store, n.state, n.w.lastDiskLoss = newStore(n, log), state, n.w.now
+	lost := n.store
+	n.store, n.state = newStore(n, log), state
+	if n.peer.Ephemeral { // its disk was promised to nobody
+		return
+	}
+	n.w.lastDiskLoss = n.w.now
 	for c := range n.w.claims {
-		if sc := &n.w.claims[c]; sc.publisher == n && !sc.stored {
+		if sc := &n.w.claims[c]; (sc.publisher == n || sc.publisher.peer.Ephemeral && lost.holds(int32(c))) && !sc.stored {
 			sc.forfeit = true
 		}
 	}

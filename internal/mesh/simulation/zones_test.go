@@ -82,6 +82,19 @@ func (w *world) localAtOnce(n *node) {
 	}
 }
 
+// goesOnWithout wants no stored claim lost, and a second copy of all that the other nodes have published from the first on.
+func (w *world) goesOnWithout(gone []*node, first int) {
+	w.t.Helper()
+	w.run(5 * time.Second)
+	w.converge(time.Minute)
+	w.run(confirmTimeout)
+	for c, sc := range w.claims[first:] {
+		if !sc.copied && !slices.Contains(gone, sc.publisher) {
+			w.t.Fatalf("claim %d, on rank %d at %v, got no second copy", first+c, sc.publisher.rank, sc.publishedAt)
+		}
+	}
+}
+
 func TestAZoneThatIsCutOffAndLostTakesNoStoredClaim(t *testing.T) {
 	t.Parallel()
 	for lost := range 3 { // the first two have a root each
@@ -100,14 +113,7 @@ func TestAZoneThatIsCutOffAndLostTakesNoStoredClaim(t *testing.T) {
 			for _, n := range gone {
 				n.wipe()
 			}
-			w.run(5 * time.Second)
-			w.converge(time.Minute)
-			w.run(confirmTimeout)
-			for c, sc := range w.claims[first:] {
-				if !sc.copied && !slices.Contains(gone, sc.publisher) {
-					t.Fatalf("claim %d, on rank %d at %v, got no second copy", first+c, sc.publisher.rank, sc.publishedAt)
-				}
-			}
+			w.goesOnWithout(gone, first)
 		})
 	}
 }

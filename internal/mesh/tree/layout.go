@@ -14,31 +14,35 @@ const fanOut = 10
 // The hosts are divided in two by name, and each tree puts the nodes of its own half first. Within a half, the first
 // tree goes by rising rank and the second by falling. So no node is an inner one of both trees, and nor is any host,
 // unless one half has under a tenth of the nodes.
+//
+// Ephemeral nodes follow all permanent ones, by rank alone. So a slot that moves to another host moves nobody's place.
 type layout struct {
 	// ranks is by place, and places by rank. A node that is off the roster comes last in both.
 	ranks, places []int
 }
 
 func newLayout(r *roster.Roster, tree int) layout {
-	hosts := make([]string, r.Len())
-	for rank := range r.Nodes {
-		hosts[rank] = r.Nodes[rank].Host
+	var hosts []string
+	for _, n := range r.View.Permanent() {
+		hosts = append(hosts, n.Host)
 	}
 	slices.Sort(hosts)
 	hosts = slices.Compact(hosts)
-	var own, other []int
+	var own, other, ephemeral []int
 	for i := range r.Len() {
 		rank := i
 		if tree == 1 {
 			rank = r.Len() - 1 - i
 		}
-		if firstHalf := r.Nodes[rank].Host <= hosts[(len(hosts)-1)/2]; firstHalf == (tree == 0) {
+		if r.Nodes[rank].Ephemeral {
+			ephemeral = append(ephemeral, rank)
+		} else if firstHalf := r.Nodes[rank].Host <= hosts[(len(hosts)-1)/2]; firstHalf == (tree == 0) {
 			own = append(own, rank)
 		} else {
 			other = append(other, rank)
 		}
 	}
-	l := layout{ranks: slices.Concat(own, other, []int{r.Len()}), places: make([]int, r.Len()+1)}
+	l := layout{ranks: slices.Concat(own, other, ephemeral, []int{r.Len()}), places: make([]int, r.Len()+1)}
 	for place, rank := range l.ranks {
 		l.places[rank] = place
 	}

@@ -22,8 +22,9 @@ import (
 type Pair struct {
 	links *links.Table
 	trees [wire.Trees]*Tree
-	// members is the nodes of either.
-	members roster.Set
+	// members is the nodes of either, of which so many are ephemeral.
+	members   roster.Set
+	ephemeral int
 }
 
 // New returns trees of this node alone.
@@ -59,7 +60,10 @@ func (p *Pair) Follow() {
 // Members returns the nodes that are in either tree with this one.
 func (p *Pair) Members() roster.Set { return p.members }
 
-// FirstSpans reports whether the first tree has all of those.
+// Ephemeral returns how many of the members are.
+func (p *Pair) Ephemeral() int { return p.ephemeral }
+
+// FirstSpans reports whether the first tree has all of the members.
 func (p *Pair) FirstSpans() bool { return bytes.Equal(p.trees[0].members, p.members) }
 
 // Count drops neighbours that have been silent for too long, and reports whether either tree's members have changed.
@@ -77,6 +81,7 @@ func (p *Pair) Count() (changed bool) {
 		for _, t := range p.trees {
 			p.members.AddAll(t.members)
 		}
+		p.ephemeral = p.links.Roster().EphemeralIn(p.members)
 	}
 	return changed
 }

@@ -39,6 +39,7 @@ type unwellNode struct {
 
 func (s *server) health(ctx context.Context, _ struct{}) (out healthAnswer, err error) {
 	roster, err := s.node.RosterHealth(ctx)
+	roster.Nodes = roster.Filled()
 	counts, unwell := map[client.NodeHealth]int{}, []client.Member{}
 	for _, member := range roster.Nodes {
 		counts[member.Health]++
