@@ -176,6 +176,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The tally's share of a claim](design/reading-ahead.md)
 - [Search that ingest does not pay for](design/searching.md)
 - [The calls that were slower than in the release](design/slower-reads.md)
+- [Stored search filters, and a list for each count](design/stored-search-filters.md)
 
 ## Measurements
 
@@ -664,6 +665,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
 - [1020. A crash and a new address left a node uncovered](bugs/1020-a-crash-and-a-new-address.md)
 - [1031. One bad page rebuilds the whole index (open)](bugs/1031-one-bad-page-rebuilds-the-index.md)
+- [1033. `min_count` between levels, and the first search, were slow in a large store](bugs/1033-min-count-and-first-search-at-size.md)
 - [1120. A crowded lab stores half of its capacity in a heavy overload (open)](bugs/1120-a-crowded-lab-stores-half-in-an-overload.md)
 - [1121. A quiet publish waits where every core is full (open)](bugs/1121-a-quiet-publish-waits-on-full-cores.md)
 - [1200. Excerpts of a process that goes on after an error counted twice](bugs/1200-excerpts-of-a-recovering-process.md)

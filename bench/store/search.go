@@ -13,8 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
 
-// timeSearches times the first pages of the queries that no index leads straight
-// to. The first cold search also makes the filters that the later ones use.
+// timeSearches times the first pages of the queries that no index leads straight to.
 func (p *probe) timeSearches() error {
 	claims := p.ledger.claims()
 	oldest := p.Subject(0)

@@ -8,13 +8,17 @@ import (
 
 // A block is a sequence of entries in rising order of key:
 //
-//	varint  2 × bytes shared with the previous key, + 1 if the lengths follow
-//	varint  key length    } only where either differs from the previous entry's;
+//	byte    4 × the key's bytes that it does not share with the previous one, + 2 if its length follows, + 1 if the value's does
+//	varint  those bytes, if the first says longSuffix
+//	varint  key length    } each only where it differs from the previous entry's;
 //	varint  value length  } before the first entry both are 0
 //	bytes   the rest of the key, then the value
 //
 // Most tables have fixed lengths, so that an entry costs one byte beyond what is
 // new in it. The shared prefix is always the longest one; seek relies on that.
+//
+// In a Numbered table, the number that starts a later value is stored as how far it is from the first value's plus the entry's place.
+const longSuffix = 63
 
 var errBadBlock = fmt.Errorf("%w: malformed block", ErrCorrupt)
 
@@ -24,23 +28,44 @@ type blockWriter struct {
 	entries  int
 	key      []byte // the last one added
 	valueLen int
+
+	expected uint64 // the number of the next value
+	value    []byte
+}
+
+func (w *blockWriter) addNumbered(key, value []byte) {
+	n, size := binary.Uvarint(value)
+	if w.entries == 0 {
+		w.expected = n
+	} else {
+		w.value = append(binary.AppendVarint(w.value[:0], int64(n-w.expected)), value[size:]...)
+		value = w.value
+	}
+	w.expected++
+	w.add(key, value)
 }
 
 func (w *blockWriter) add(key, value []byte) {
 	shared := commonPrefix(w.key, key)
-	if len(key) == len(w.key) && len(value) == w.valueLen {
-		w.buf = binary.AppendUvarint(w.buf, uint64(shared)<<1)
-	} else {
-		w.buf = binary.AppendUvarint(w.buf, uint64(shared)<<1|1)
+	header, suffix := len(w.buf), len(key)-shared
+	w.buf = append(w.buf, byte(min(suffix, longSuffix))<<2)
+	if suffix >= longSuffix {
+		w.buf = binary.AppendUvarint(w.buf, uint64(suffix))
+	}
+	if len(key) != len(w.key) {
 		w.buf = binary.AppendUvarint(w.buf, uint64(len(key)))
+		w.buf[header] |= 2
+	}
+	if len(value) != w.valueLen {
 		w.buf = binary.AppendUvarint(w.buf, uint64(len(value)))
+		w.buf[header] |= 1
 	}
 	w.buf = append(append(w.buf, key[shared:]...), value...)
 	w.key, w.valueLen = append(w.key[:shared], key[shared:]...), len(value)
 	w.entries++
 }
 
-func (w *blockWriter) reset() { *w = blockWriter{buf: w.buf[:0], key: w.key[:0]} }
+func (w *blockWriter) reset() { *w = blockWriter{buf: w.buf[:0], key: w.key[:0], value: w.value} }
 
 func commonPrefix(a, b []byte) int {
 	n, limit := 0, min(len(a), len(b))
@@ -64,6 +89,18 @@ type blockReader struct {
 	shared, keyLen, valueLen int
 	suffixAt, end            int
 	malformed                bool
+
+	entries int    // so far
+	first   uint64 // the number that starts the first value
+}
+
+// appendNumbered appends the value of an entry that addNumbered has written.
+func (r *blockReader) appendNumbered(b []byte) []byte {
+	if r.entries == 1 {
+		return append(b, r.value()...)
+	}
+	off, size := binary.Varint(r.value())
+	return append(binary.AppendUvarint(b, r.first+uint64(r.entries-1)+uint64(off)), r.value()[max(size, 0):]...)
 }
 
 func (r *blockReader) suffix() []byte { return r.block[r.suffixAt : r.end-r.valueLen] }
@@ -90,16 +127,25 @@ func (r *blockReader) step() bool {
 	}
 	previousLen := r.keyLen
 	header := int(r.block[r.end])
-	if header&0x81 == 0 {
-		r.end++
-	} else if header = r.varint(); header&1 != 0 {
-		r.keyLen, r.valueLen = r.varint(), r.varint()
+	suffix := header >> 2
+	r.end++
+	if suffix == longSuffix {
+		suffix = r.varint()
 	}
-	r.shared, r.suffixAt = header>>1, r.end
-	r.end += r.keyLen - r.shared + r.valueLen
-	if r.shared > min(previousLen, r.keyLen) || r.end > len(r.block) {
+	if header&2 != 0 {
+		r.keyLen = r.varint()
+	}
+	if header&1 != 0 {
+		r.valueLen = r.varint()
+	}
+	r.shared, r.suffixAt = r.keyLen-suffix, r.end
+	r.end += suffix + r.valueLen
+	if uint(r.shared) > uint(previousLen) || r.end > len(r.block) {
 		r.malformed = true
+	} else if r.entries == 0 {
+		r.first, _ = binary.Uvarint(r.value())
 	}
+	r.entries++
 	return !r.malformed
 }
 

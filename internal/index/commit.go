@@ -76,10 +76,13 @@ func (db *DB) commit(s *frozenWrites) error {
 // flush writes a run for each table that has frozen entries, and leaves nil for
 // the others. The runs share one file, and so one fsync.
 func (db *DB) flush(frozen [][]*memtable) ([]*run, error) {
-	sources := make([][]cursor, len(frozen))
+	sources := make([]source, len(frozen))
+	db.mu.Lock()
+	tables := db.version().tables
+	db.mu.Unlock()
 	for i, memtables := range frozen {
 		for _, m := range memtables {
-			sources[i] = m.appendCursors(sources[i], nil)
+			sources[i] = source{m.appendCursors(sources[i].cursors, nil), tables[i].runs}
 		}
 	}
 	return db.writeRuns(db.open, sources, nil, db.geometry.young())
@@ -87,15 +90,15 @@ func (db *DB) flush(frozen [][]*memtable) ([]*run, error) {
 
 // writeRuns merges each table's sources into a run, all in one new file. A table
 // gets a nil run if it has no entries but dead ones. sift may be nil.
-func (db *DB) writeRuns(ctx context.Context, sources [][]cursor, sift Sifter, g geometry) ([]*run, error) {
+func (db *DB) writeRuns(ctx context.Context, sources []source, sift Sifter, g geometry) ([]*run, error) {
 	runs := make([]*run, len(sources))
-	if len(slices.Concat(sources...)) == 0 {
+	if !slices.ContainsFunc(sources, func(s source) bool { return len(s.cursors) > 0 }) {
 		return runs, nil
 	}
 	records := make([]runRecord, len(sources))
 	f, err := db.writeRunFile(func(out *fileWriter) (err error) {
 		for i := range sources {
-			if err == nil && len(sources[i]) > 0 {
+			if err == nil && len(sources[i].cursors) > 0 {
 				records[i], err = db.writeRun(ctx, out, db.specs[i], sources[i], sift, g)
 			}
 		}

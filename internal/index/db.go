@@ -44,6 +44,11 @@ type TableSpec struct {
 	// Group, in a table without Lookups, numbers the group of an entry, which must be the same
 	// for all values of a key. The table then has filters of its groups, for ScanGroup.
 	Group func(key, value []byte) uint64
+	// Numbered says that keys mostly come in rising order, and that each value starts with a varint which counts them as they come.
+	// Those take less room then, and keys beyond all the older ones get no filter, since they are mostly sought when present.
+	Numbered bool
+	// Trim, if set, returns what a run need keep of an entry's value, given the key before it in that run.
+	Trim func(previous, key, value []byte) []byte
 	// Deletes says that an empty value stands for no entry, so that Sieve may take it out.
 	Deletes bool
 }
@@ -77,7 +82,7 @@ var defaultGeometry = geometry{
 	leastFilePages: 256,
 }
 
-// young is the geometry of the runs that a large merge has not made. They take most lookups, each of which loads and
+// young is the geometry of the small runs. They take most lookups, each of which loads and
 // checks a whole block, and they are few enough for their fences to take little memory.
 func (g geometry) young() geometry {
 	g.lookupEntries = (g.lookupEntries + 3) / 4

@@ -47,6 +47,7 @@ type runRecord struct {
 	Size      int64
 	Directory extent
 	Last      []byte // its greatest key
+	Numbered  bool   `cbor:",omitempty"`
 }
 
 type columnRecord struct {

@@ -121,10 +121,40 @@ func (db *DB) plan(l lane) *merge {
 			best = &merge{table: i, runs: runs}
 		}
 	}
+	if best == nil && l == smallLane {
+		if plans := db.leftBehind(); len(plans) > 0 {
+			best = plans[0]
+		}
+	}
 	if best != nil {
 		best.reserve(true)
 	}
 	return best
+}
+
+// leftBehind returns plans that move free runs out of files in which much is dead. The runs
+// of one commit share a file, and some may outlast the rest by far. It needs db.mu.
+func (db *DB) leftBehind() (plans []*merge) {
+	used := map[*file]int64{}
+	for _, t := range db.version().tables {
+		for _, r := range t.runs {
+			used[r.file] += r.Size
+		}
+	}
+	for table, t := range db.version().tables {
+		var last *merge
+		for i, r := range t.runs {
+			if r.merging || used[r.file] >= r.file.size()*2/3 {
+				last = nil
+			} else if last != nil && len(last.runs) < maxMergeRuns {
+				last.runs = last.runs[:len(last.runs)+1]
+			} else {
+				last = &merge{table: table, runs: t.runs[i : i+1]}
+				plans = append(plans, last)
+			}
+		}
+	}
+	return plans
 }
 
 func (m *merge) reserve(merging bool) {
@@ -203,10 +233,13 @@ func (db *DB) writeMerged(ctx context.Context, m *merge) (*run, error) {
 	for i, r := range m.runs {
 		cursors[i] = r.seek(db.cache, nil)
 	}
-	sources := make([][]cursor, len(db.specs))
-	sources[m.table] = cursors
+	sources := make([]source, len(db.specs))
+	db.mu.Lock()
+	all := db.version().tables[m.table].runs
+	db.mu.Unlock()
+	sources[m.table] = source{cursors, all[slices.Index(all, m.runs[0])+len(m.runs):]}
 	g := db.geometry
-	if totalSize(m.runs) <= g.largeMerge {
+	if totalSize(m.runs) <= g.largeMerge/8 {
 		g = g.young()
 	}
 	runs, err := db.writeRuns(ctx, sources, m.sift, g)

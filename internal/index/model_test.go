@@ -16,7 +16,7 @@ import (
 const testDir = "data/index"
 
 var (
-	testTables  = []TableSpec{{Name: "rising", Lookups: true}, {Name: "rewritten", Lookups: true}, {Name: "text"}}
+	testTables  = []TableSpec{{Name: "rising", Lookups: true}, {Name: "rewritten", Lookups: true}, {Name: "text"}, {Name: "numbered", Lookups: true, Numbered: true}}
 	testColumns = []ColumnSpec{{Name: "rows"}, {Name: "notes"}}
 	// tinyGeometry gives a few thousand entries many blocks, parts and merges.
 	tinyGeometry = geometry{blockBytes: 200, lookupEntries: 5, partBlocks: 4, smallRun: 2000, largeMerge: 20_000, leastFilePages: 8}
@@ -60,7 +60,7 @@ func randomBytes(rng *rand.Rand, n int) []byte {
 // end in zeros, and are now and then empty or of the greatest length.
 func (m *model) randomKey(rng *rand.Rand, table string) []byte {
 	switch table {
-	case "rising":
+	case "rising", "numbered":
 		clock := uint64(len(m.tables[table]) + rng.IntN(8))
 		if rng.IntN(50) == 0 {
 			clock = rng.Uint64N(2*clock + 1)
@@ -97,6 +97,9 @@ func (m *model) write(rng *rand.Rand, db *DB, n int) {
 		}
 		name := testTables[rng.IntN(len(testTables))].Name
 		key := m.randomKey(rng, name)
+		if name == "numbered" {
+			value = append(binary.AppendUvarint(nil, uint64(len(m.tables[name]))), value...)
+		}
 		db.Table(name).Put(key, value)
 		m.tables[name][string(key)] = string(value)
 	}

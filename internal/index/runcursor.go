@@ -19,8 +19,8 @@ type runCursor struct {
 	buf, unread []byte // unread is the end of buf, and starts with that block
 	ahead       int    // blocks to read next time
 
-	reader blockReader
-	key    []byte
+	reader     blockReader
+	key, value []byte
 }
 
 // runCursors recycles cursors for the sake of their buffers.
@@ -35,7 +35,7 @@ func (r *run) seek(cache *cache, from []byte) *runCursor {
 }
 
 func (c *runCursor) close() {
-	*c = runCursor{buf: c.buf, key: c.key}
+	*c = runCursor{buf: c.buf, key: c.key, value: c.value}
 	runCursors.Put(c)
 }
 
@@ -53,6 +53,10 @@ func (c *runCursor) next() (key, value []byte, ok bool, err error) {
 		}
 	}
 	c.key = append(c.key[:c.reader.shared], c.reader.suffix()...)
+	if c.run.Numbered {
+		c.value = c.reader.appendNumbered(c.value[:0])
+		return c.key, c.value, true, nil
+	}
 	return c.key, c.reader.value(), true, nil
 }
 

@@ -10,7 +10,7 @@ import (
 //
 //	part       blocks of entries
 //	           a block of fences: each block's lower bound -> varint size
-//	           a filter of the part's keys, in a table with Lookups, or of its groups
+//	           a filter of the part's keys, in a table with Lookups (but see Numbered), or of its groups
 //	directory  a block: each part's lower bound -> varints: where its blocks
 //	           start, their size, the size of its fences and of its filter
 //
@@ -20,8 +20,10 @@ import (
 type runWriter struct {
 	out      *fileWriter
 	geometry geometry
-	lookups  bool
-	group    func(key, value []byte) uint64
+	spec     TableSpec
+	// older is the greatest head in the table's older runs, and filtered says that the present part gets a filter.
+	older    uint64
+	filtered bool
 
 	block, fences, directory blockWriter
 
@@ -30,15 +32,24 @@ type runWriter struct {
 	runStart, partStart int64
 }
 
-// writeRun writes the merged entries of cursors, which are ordered newest first
+// source is what a run is made from.
+type source struct {
+	cursors []cursor // newest first
+	older   []*run   // the table's runs that lie beneath them
+}
+
+// writeRun writes the merged entries of a source,
 // and describes the result. It leaves out dead entries, and writes nothing if all are.
-func (db *DB) writeRun(ctx context.Context, out *fileWriter, spec TableSpec, cursors []cursor, sift Sifter, g geometry) (runRecord, error) {
-	w := &runWriter{out: out, geometry: g, lookups: spec.Lookups, group: spec.Group}
-	if w.lookups {
+func (db *DB) writeRun(ctx context.Context, out *fileWriter, spec TableSpec, from source, sift Sifter, g geometry) (runRecord, error) {
+	w := &runWriter{out: out, geometry: g, spec: spec}
+	for _, r := range from.older {
+		w.older = max(w.older, r.lastHead)
+	}
+	if w.spec.Lookups {
 		out.hashes = slices.Grow(out.hashes, g.partBlocks*g.lookupEntries/8)
 	}
 	w.runStart, w.partStart = out.offset(), out.offset()
-	err := mergeCursors(cursors, nil, func(key, value []byte) bool {
+	err := mergeCursors(from.cursors, nil, func(key, value []byte) bool {
 		lives := true
 		if sift != nil {
 			value, lives = sift(key, value)
@@ -53,18 +64,27 @@ func (db *DB) writeRun(ctx context.Context, out *fileWriter, spec TableSpec, cur
 
 // add reports whether the entry ended a block.
 func (w *runWriter) add(key, value []byte) bool {
+	previous := w.block.key
 	if w.block.entries == 0 {
+		previous = w.last
 		w.startBlock(key)
 	}
-	w.block.add(key, value)
-	if w.lookups {
+	if w.spec.Trim != nil {
+		value = w.spec.Trim(previous, key, value)
+	}
+	if w.spec.Numbered {
+		w.block.addNumbered(key, value)
+	} else {
+		w.block.add(key, value)
+	}
+	if w.spec.Lookups && w.filtered {
 		w.out.hashes = append(w.out.hashes, hashKey(key))
-	} else if w.group != nil {
-		if hash, n := hashGroup(w.group(key, value)), len(w.out.hashes); n == 0 || w.out.hashes[n-1] != hash {
+	} else if w.spec.Group != nil {
+		if hash, n := hashGroup(w.spec.Group(key, value)), len(w.out.hashes); n == 0 || w.out.hashes[n-1] != hash {
 			w.out.hashes = append(w.out.hashes, hash)
 		}
 	}
-	full := len(w.block.buf) >= w.geometry.blockBytes || w.lookups && w.block.entries == w.geometry.lookupEntries
+	full := len(w.block.buf) >= w.geometry.blockBytes || w.spec.Lookups && w.block.entries == w.geometry.lookupEntries
 	if full {
 		w.endBlock()
 	}
@@ -74,6 +94,11 @@ func (w *runWriter) add(key, value []byte) bool {
 // startBlock takes as the block's lower bound the shortest prefix of its first
 // key that is above the previous key. The run's own bound is its whole first key.
 func (w *runWriter) startBlock(key []byte) {
+	filtered := w.spec.Group != nil || w.spec.Lookups && (!w.spec.Numbered || headOf(key) <= w.older)
+	if w.filtered && !filtered && w.fences.entries > 0 {
+		w.endPart()
+	}
+	w.filtered = filtered
 	if w.out.offset() > w.runStart {
 		key = key[:min(commonPrefix(w.last, key)+1, len(key))]
 	}
@@ -96,7 +121,7 @@ func (w *runWriter) endBlock() {
 func (w *runWriter) endPart() {
 	fences := w.out.writeUnit(w.fences.buf)
 	var filter extent
-	if w.lookups || w.group != nil {
+	if w.filtered {
 		filter = w.out.writeUnit(newFilter(w.out.hashes))
 	}
 	w.directory.add(w.partLow, appendSizes(nil, w.partStart, fences.Offset-w.partStart, fences.Size, filter.Size))
@@ -115,7 +140,7 @@ func (w *runWriter) finish() runRecord {
 		return runRecord{}
 	}
 	directory := w.out.writeUnit(w.directory.buf)
-	return runRecord{File: w.out.file.number, Size: w.out.offset() - w.runStart, Directory: directory, Last: w.last}
+	return runRecord{File: w.out.file.number, Size: w.out.offset() - w.runStart, Directory: directory, Last: w.last, Numbered: w.spec.Numbered}
 }
 
 func appendSizes(b []byte, sizes ...int64) []byte {

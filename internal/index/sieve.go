@@ -48,19 +48,10 @@ func (db *DB) Sieve(ctx context.Context, name string, sift Sifter) (err error) {
 	return db.mergeEach(ctx, plans)
 }
 
-// Repack moves runs out of the files that they alone keep on the disk. The runs of
-// one commit share a file, and a small one may outlast the rest by far. It may run beside the writer.
+// Repack moves runs out of files that are largely dead, also where routine merges have no room to. It may run beside the writer.
 func (db *DB) Repack(ctx context.Context) error {
-	var plans []*merge
-	used := map[*file]int64{}
 	db.mu.Lock()
-	for table, t := range db.version().tables {
-		for i, r := range t.runs {
-			used[r.file] += r.Size
-			plans = append(plans, &merge{table: table, runs: t.runs[i : i+1]})
-		}
-	}
-	plans = slices.DeleteFunc(plans, func(m *merge) bool { f := m.runs[0].file; return used[f] >= f.size()/2 })
+	plans := db.leftBehind()
 	db.mu.Unlock()
 	return db.mergeEach(ctx, plans)
 }
@@ -80,7 +71,7 @@ func (db *DB) mergeEach(ctx context.Context, plans []*merge) (err error) {
 func (db *DB) worthMerging(table int, runs []*run, sift Sifter) ([]*merge, error) {
 	var deadBytes float64
 	for _, r := range runs {
-		share, err := r.deadShare(sift, !db.specs[table].Deletes)
+		share, err := r.deadShare(db.cache, sift, !db.specs[table].Deletes)
 		if err != nil {
 			return nil, err
 		}
@@ -95,12 +86,9 @@ func (db *DB) worthMerging(table int, runs []*run, sift Sifter) ([]*merge, error
 	return nil, nil
 }
 
-var errEnough = errors.New("the sample is large enough")
-
 // deadShare estimates the share of a run that is dead, by size or by number, from blocks spread over it.
-func (r *run) deadShare(sift Sifter, bySize bool) (float64, error) {
+func (r *run) deadShare(cache *cache, sift Sifter, bySize bool) (float64, error) {
 	var seen, dead float64
-	var buf []byte
 	first, err := r.blocksOf(&r.parts[0])
 	if err != nil {
 		return 0, err
@@ -115,30 +103,21 @@ func (r *run) deadShare(sift Sifter, bySize bool) (float64, error) {
 			return 0, err
 		}
 		n := int((at - float64(int(at))) * float64(len(list.heads)))
-		span := list.span(p, n, n+1)
-		buf = slices.Grow(buf[:0], int(span.Size))[:span.Size]
-		block, err := r.file.readUnit(buf, span.Offset)
-		if err == nil {
-			left := sampleEntries
-			err = eachEntry(block, func(key, value []byte) error {
-				left--
-				if left < 0 {
-					return errEnough
-				}
-				size := 1.0
-				if bySize {
-					size = float64(len(key) + len(value))
-				}
-				if rest, lives := sift(key, value); !lives {
-					dead += size
-				} else if bySize {
-					dead += float64(len(value) - len(rest))
-				}
-				seen += size
-				return nil
-			})
-		}
-		if err != nil && !errors.Is(err, errEnough) {
+		left := sampleEntries
+		err = mergeCursors([]cursor{r.seek(cache, list.key(n))}, nil, func(key, value []byte) bool {
+			size := 1.0
+			if bySize {
+				size = float64(len(key) + len(value))
+			}
+			if rest, lives := sift(key, value); !lives {
+				dead += size
+			} else if bySize {
+				dead += float64(len(value) - len(rest))
+			}
+			seen, left = seen+size, left-1
+			return left > 0
+		})
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -95,7 +95,9 @@ func (t *Table) search(r *run, p *part, key []byte, head uint64, buf []byte) (va
 func (t *Table) searchBlock(r *run, p *part, block extent, key, buf []byte) (value []byte, ok bool, err error) {
 	err = t.db.cache.with(r.file, block, t.mapped, func(block []byte) error {
 		reader := blockReader{block: block}
-		if _, ok = reader.seek(key); ok {
+		if _, ok = reader.seek(key); ok && r.Numbered {
+			value = reader.appendNumbered(buf[:0])
+		} else if ok {
 			value = append(buf[:0], reader.value()...)
 		}
 		return reader.err()

@@ -64,8 +64,21 @@ func appendFlat(b []byte, set Set, size int) []byte {
 	return b
 }
 
+// addList is eachAscending with Add, but spares each member a call.
 func (s *Set) addList(list []byte) error {
-	return eachAscending(list, func(n uint64) { s.Add(uint32(n % mostEnrolments)) })
+	for n := uint64(0); len(list) > 0; {
+		gap, size := uint64(list[0]), 1
+		if gap >= 0x80 {
+			gap, size = binary.Uvarint(list)
+		}
+		n += gap
+		if size <= 0 || n >= mostEnrolments {
+			return ErrMalformed
+		}
+		s.Add(uint32(n))
+		list = list[size:]
+	}
+	return nil
 }
 
 // addFlat adds the members of a flat record.
@@ -117,7 +130,7 @@ func (g *Graph) Members(sets ...Origins) (Set, error) {
 
 // EachMember calls fn for a set's enrolments. It needs exclusive access, and allocates nothing.
 func (g *Graph) EachMember(set Origins, fn func(enrolment uint32)) error {
-	if !set.hasRecord() {
+	if !set.HasRecord() {
 		for _, enrolment := range set.appendInline(make([]uint32, 0, mostInline)) {
 			fn(enrolment)
 		}
@@ -132,7 +145,7 @@ func (g *Graph) EachMember(set Origins, fn func(enrolment uint32)) error {
 }
 
 func (g *Graph) addTo(members *Set, set Origins, buffer *[]byte) error {
-	if !set.hasRecord() {
+	if !set.HasRecord() {
 		for _, enrolment := range set.appendInline(make([]uint32, 0, mostInline)) {
 			members.Add(enrolment)
 		}
@@ -168,7 +181,7 @@ func (g *Graph) eachRecord(ref uint64, buffer *[]byte, fn func(ref uint64, flat,
 // AppendRecords appends the references of a set's record and of those on which it
 // rests. Each of the latter is the record of a set from which this one has grown.
 func (g *Graph) AppendRecords(refs []uint64, set Origins) (_ []uint64, err error) {
-	if set.hasRecord() {
+	if set.HasRecord() {
 		err = g.eachRecord(set.Ref, new([]byte), func(ref uint64, _, _ []byte) error {
 			refs = append(refs, ref)
 			return nil

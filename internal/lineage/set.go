@@ -55,6 +55,14 @@ type Origins struct {
 // One returns the set of one enrolment.
 func One(enrolment uint32) Origins { return Origins{inline(uint64(enrolment)), 1} }
 
+// Two returns the set of one or two enrolments, or that of the first if theirs needs a record.
+func Two(a, b uint32) Origins {
+	if set, ok := inlineSet([]uint32{min(a, b), max(a, b)}); ok && a != b {
+		return set
+	}
+	return One(a)
+}
+
 // Only returns the set's enrolment, if it has exactly one.
 func (o Origins) Only() (enrolment uint32, ok bool) { return uint32(o.Ref >> 1), o.Size == 1 }
 
@@ -84,4 +92,5 @@ func (o Origins) appendInline(members []uint32) []uint32 {
 	return members
 }
 
-func (o Origins) hasRecord() bool { return o.Size > 0 && !isInline(o.Ref) }
+// HasRecord reports whether Ref refers to a record.
+func (o Origins) HasRecord() bool { return o.Size > 0 && !isInline(o.Ref) }

@@ -26,7 +26,7 @@ func (s *Shelf) get(ref uint64) (record []byte, ok bool) {
 
 // Want starts to load a set, and notes it for Shelve unless all of it is surely in memory.
 func (g *Graph) Want(set Origins, s *Shelf) {
-	if set.hasRecord() && (!g.column.Prefetch(offsetOf(set.Ref)) || set.Size > leastBase) {
+	if set.HasRecord() && (!g.column.Prefetch(offsetOf(set.Ref)) || set.Size > leastBase) {
 		s.wanted = append(s.wanted, set.Ref)
 	}
 }

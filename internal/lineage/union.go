@@ -24,7 +24,7 @@ type layer struct {
 func (g *Graph) Union(sets ...Origins) (Origins, error) {
 	largest := slices.MaxFunc(sets, func(a, b Origins) int { return cmp.Compare(a.Size, b.Size) })
 	g.few, g.union, g.layers = g.few[:0], g.union[:0], g.layers[:0]
-	if len(sets) <= mostFew/mostInline && !slices.ContainsFunc(sets, Origins.hasRecord) {
+	if len(sets) <= mostFew/mostInline && !slices.ContainsFunc(sets, Origins.HasRecord) {
 		for _, set := range sets {
 			g.few = set.appendInline(g.few)
 		}
@@ -66,7 +66,7 @@ func (g *Graph) addMember(n uint32) {
 
 // addNew adds a set to g.union, and those of its members that are new there to g.few.
 func (g *Graph) addNew(set Origins) error {
-	if !set.hasRecord() {
+	if !set.HasRecord() {
 		for _, n := range set.appendInline(make([]uint32, 0, mostInline)) {
 			g.addMember(n)
 		}

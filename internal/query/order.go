@@ -117,7 +117,17 @@ func (o order) tied(members []member, from tally.Birth, fn func(tally.Birth, uin
 		}
 		return o.sifted(FallingOf(findings))(from, func(b tally.Birth, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
 	}
+	return o.byID(members, from, fn)
+}
+
+// byID is sorted for members of one clock. It reads their ids, unless there is just one and it surely comes after from.
+func (o order) byID(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) error {
 	defer func() { o.Card = nil }()
+	if m := members[0]; len(members) == 1 && m.Start != 0 && m.Rough().Compare(from) >= 0 {
+		o.Card = m.card
+		fn(m.Rough(), m.Finding)
+		return nil
+	}
 	for i := range members {
 		if err := o.identify(&members[i]); err != nil {
 			return err
@@ -133,7 +143,7 @@ func (o order) tied(members []member, from tally.Birth, fn func(tally.Birth, uin
 	return nil
 }
 
-// birthOf returns a finding's birth, whose Start may be left 0.
+// birthOf returns a finding's birth, whose Start is rough, or left 0.
 func (o order) birthOf(finding uint64) (b tally.Birth, lives bool, err error) {
 	if c := o.Card; c != nil && c.Whole && c.Head.LastStep == finding {
 		return tally.Birth{Clock: c.Step.Clock, Finding: finding}, true, nil
@@ -146,13 +156,11 @@ func (o order) birthOf(finding uint64) (b tally.Birth, lives bool, err error) {
 	return tally.Birth{Clock: clock, Start: h.Start, Finding: finding}, true, err
 }
 
-func (o order) identify(m *member) (err error) {
-	if m.Start == 0 {
-		var f Finding
-		o.Card = m.card
-		err = o.Describe(&f, m.Finding)
-		m.Start = tally.StartOf(&f.ID)
-	}
+func (o order) identify(m *member) error {
+	var f Finding
+	o.Card = m.card
+	err := o.Describe(&f, m.Finding)
+	m.Start = tally.StartOf(&f.ID)
 	return err
 }
 
@@ -163,21 +171,39 @@ const betweenPauses = 1024
 func (o order) sifted(l tally.Falling) byBirth {
 	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
 		in, passed := membership{list: l, zones: map[uint64]*zone{}}, 0
-		scanErr := o.Index.EachBirth(from, func(b tally.Birth) bool {
+		var place tally.Birth // a rough one, at which
+		var alike []member    // these are listed
+		more, pauseDue := true, false
+		give := func(b tally.Birth, finding uint64) bool {
+			more = fn(b, finding)
+			return more
+		}
+		flush := func() {
+			if len(alike) > 0 && more && err == nil {
+				err = o.byID(alike, from, give)
+			}
+			alike = alike[:0]
+		}
+		scanErr := o.Index.EachBirth(from, func(rough tally.Birth, finding uint64) bool {
+			if rough != place {
+				flush()
+				if !more || err != nil || pauseDue && !give(rough, pause) {
+					return false
+				}
+				place, pauseDue = rough, false
+			}
 			var listed, read bool
-			if listed, read, err = in.has(b.Finding); listed && err == nil {
+			if listed, read, err = in.has(finding); listed && err == nil {
 				var now tally.Birth
-				now, listed, err = o.birthOf(b.Finding)
-				listed = listed && now.Clock == b.Clock
+				if now, listed, err = o.birthOf(finding); listed && now.Clock == rough.Clock {
+					alike = append(alike, member{Birth: tally.Birth{Clock: rough.Clock, Start: rough.Start, Finding: finding}})
+				}
 			}
-			switch passed++; {
-			case err != nil:
-				return false
-			case listed:
-				return fn(b, b.Finding)
-			}
-			return !read && passed%betweenPauses != 0 || fn(b, pause)
+			passed++
+			pauseDue = pauseDue || !listed && (read || passed%betweenPauses == 0)
+			return err == nil
 		})
+		flush()
 		return cmp.Or(err, scanErr)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/query/search"
 	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
@@ -54,7 +53,6 @@ type Queries struct {
 	// What readers work out for each other. The writer knows nothing of these.
 	dossiers    dossiers
 	chains      chains
-	filters     search.Filters
 	withholding withholding
 	touched     touched
 }

@@ -16,12 +16,12 @@ import (
 func (v *View) searched(s *search.Words) tally.Falling {
 	const mostBlocksInRound = 2048
 	return func(from uint64, fn func(uint64) bool) (err error) {
-		var blocks []uint64
+		var blocks []tally.Shelved
 		// The first rounds are small, since a common word fills its page at once.
 		named, round, more := s.Named, 2, true
 		flush := func(floor uint64) bool {
 			var found []uint64
-			found, err = s.InBlocks(v.Index, &v.filters, blocks)
+			found, err = s.InBlocks(v.Index, blocks)
 			if floor > 0 {
 				found = append(found, floor)
 			}
@@ -32,9 +32,9 @@ func (v *View) searched(s *search.Words) tally.Falling {
 			_ = FallingOf(found)(from, func(finding uint64) bool { more = more && fn(finding); return more })
 			return more
 		}
-		listErr := v.Index.EachBlock(from, func(block uint64) bool {
+		listErr := v.Index.EachBlock(from, func(block tally.Shelved) bool {
 			blocks = append(blocks, block)
-			return len(blocks) < round || flush(block)
+			return len(blocks) < round || flush(block.Block)
 		})
 		if more && listErr == nil {
 			flush(0)

@@ -363,6 +363,7 @@ func TestAChainOfConclusionsIsWalkedOnce(t *testing.T) {
 	w.retract(1, w.saw(1, "other", ""))
 	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
 	must(t, err)
+	must(t, s.checkpoints.take()) // or a flush in the background would be counted too
 	count := func() int {
 		f, _, err := s.Finding(exploitableX)
 		must(t, err)

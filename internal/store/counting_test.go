@@ -120,7 +120,7 @@ func TestVerifyFindsAWrongTally(t *testing.T) {
 	s := w.open(disktest.New())
 	ingest(t, s, w.grow(400)...)
 	must(t, s.writer.turn(func(*writer) error {
-		s.db.Table("heads").Put(make([]byte, 8), []byte{99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0})
+		s.db.Table("heads").Put(make([]byte, 8), []byte{0, 0, 0, 0, 1, 99})
 		return nil
 	}))
 	must(t, s.Close())

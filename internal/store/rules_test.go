@@ -191,7 +191,7 @@ func countReads(t *testing.T, fs *disktest.FS, o Options) (*Store, *atomic.Int64
 	return s, reads
 }
 
-func TestASecondSearchReadsFewBlocksAndPagesCrossThem(t *testing.T) {
+func TestPagesOfASearchCrossBlocks(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
 	o := Options{FS: fs, Dir: "data", Signers: w}
@@ -202,7 +202,7 @@ func TestASecondSearchReadsFewBlocksAndPagesCrossThem(t *testing.T) {
 	}
 	ingest(t, s, w.claims...)
 	must(t, s.Close())
-	s, reads := countReads(t, fs, o)
+	s = open(t, o)
 	search := func(text string) (subjects []string) {
 		for q, more := (FindingQuery{Search: text, Limit: 500}), true; more; more = q.After != "" {
 			page, next, err := s.Findings(t.Context(), q)
@@ -215,11 +215,7 @@ func TestASecondSearchReadsFewBlocksAndPagesCrossThem(t *testing.T) {
 		return subjects
 	}
 	w.equal("absent", search("heartbleed"), []string(nil))
-	first := reads.Swap(0)
 	w.equal("rare", search("cve-2031-00042 üBER"), []string{"00042"})
-	if second := reads.Load(); second > first/3 {
-		t.Fatalf("the first search took %d reads, and the second %d", first, second)
-	}
 	all := search("lauf")
 	slices.Reverse(all)
 	w.equal("each once, newest first", []any{len(slices.Compact(all)), slices.IsSorted(all)}, []any{findings, true})

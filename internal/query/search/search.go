@@ -16,8 +16,7 @@ import (
 
 // Words is the words that a subject must hold.
 type Words struct {
-	words  [][]byte // folded, longest first
-	probes []uint32 // that a block's filter must have
+	words [][]byte // folded, longest first
 	// ID is the text, if it could be the start of a finding's id or of a claim's hash.
 	// named is the findings that it then names, in ascending order.
 	ID    string
@@ -31,9 +30,6 @@ const leastIDDigits, LeastHashDigits = 4, 8
 func Parse(text string) (s Words) {
 	s.words = bytes.Fields(fold(text))
 	slices.SortStableFunc(s.words, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
-	for _, word := range s.words {
-		eachProbe(word, func(probe uint32) { s.probes = append(s.probes, probe) })
-	}
 	if len(s.words) == 1 && len(s.words[0]) >= leastIDDigits && strings.Trim(string(s.words[0]), "0123456789abcdef") == "" {
 		s.ID = string(s.words[0])
 	}
@@ -57,23 +53,24 @@ func (s *Words) holds(folded []byte) bool {
 	return true
 }
 
-// InBlocks returns the matches in some blocks. It leaves a core to the rest of the node.
-func (s *Words) InBlocks(ix tally.Index, kept *Filters, blocks []uint64) (found []uint64, err error) {
+// InBlocks returns the matches in some blocks, whose memory it uses. It leaves a core to the rest of the node.
+func (s *Words) InBlocks(ix tally.Index, blocks []tally.Shelved) (found []uint64, err error) {
 	const blocksForAWorker, mostWorkers = 32, 8
-	wanted := kept.passing(blocks, s.probes)
+	wanted, err := ix.MayHold(blocks, s.words)
+	if err != nil {
+		return nil, err
+	}
 	var mu sync.Mutex
 	var next atomic.Int64
 	var workers sync.WaitGroup
 	for range min(len(wanted), max(1, min(len(wanted)/blocksForAWorker, runtime.GOMAXPROCS(0)-1, mostWorkers))) {
 		workers.Go(func() {
-			buffer := make([]byte, tally.MostBlock)
+			var room tally.BlockRoom
 			var own []uint64
 			var readErr error
 			for i := int(next.Add(1) - 1); i < len(wanted) && readErr == nil; i = int(next.Add(1) - 1) {
 				var b tally.Block
-				if b, readErr = ix.Block(wanted[i].block, buffer); readErr == nil && wanted[i].unfiltered && ix.Closed(wanted[i].block) {
-					kept.keep(wanted[i].block, filterOf(b))
-				}
+				b, readErr = ix.Block(wanted[i].Block, &room)
 				own = s.appendMatches(own, b)
 			}
 			mu.Lock()
@@ -86,13 +83,13 @@ func (s *Words) InBlocks(ix tally.Index, kept *Filters, blocks []uint64) (found 
 }
 
 func (s *Words) appendMatches(found []uint64, b tally.Block) []uint64 {
-	if !s.holds(b) {
+	if !s.holds(b.Text()) {
 		return found
 	}
-	for l := range b.All {
-		if s.holds(l.Subject()) {
-			found = append(found, l.Finding())
+	b.Each(func(finding uint64, _ uint32, folded []byte) {
+		if s.holds(folded) {
+			found = append(found, finding)
 		}
-	}
+	})
 	return found
 }

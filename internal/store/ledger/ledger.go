@@ -27,8 +27,8 @@ const IDsTable = "ids"
 
 // The ledger's part of the index. A row of places is a place, and survivors ends in the set of the held seqs below Whole.
 var (
-	Tables  = []index.TableSpec{{Name: IDsTable, Lookups: true}}
-	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize, Fields: []int{7, 1, 4, 4}}, {Name: "survivors", Whole: true}}
+	Tables  = []index.TableSpec{{Name: IDsTable, Lookups: true, Numbered: true}}
+	Columns = []index.ColumnSpec{{Name: "places", Row: placeSize, Fields: []int{7, 1, 4, 4}, Stride: 2}, {Name: "survivors", Whole: true}}
 )
 
 // place is a claim's record, as the index knows it.

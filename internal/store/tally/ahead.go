@@ -145,7 +145,7 @@ func (a *Ahead) follow(ix *Index, e *Entry) (err error) {
 		return err
 	}
 	value, found, known := r.head.Value()
-	h, err := parseHead(seqOfKey(r.joins[:]), value, found)
+	h, err := ix.parseHead(seqOfKey(r.joins[:]), value, found)
 	if err == nil && known && h.LastStep >= h.Floor && !ix.held.WasDropped(h.LastStep) {
 		a.steps = a.steps[:len(a.steps)+1]
 		r.last = &a.steps[len(a.steps)-1]

@@ -16,7 +16,15 @@ func (t *bare) contents(tb testing.TB) map[string]uint64 {
 	hashes := map[string]uint64{}
 	for _, spec := range Tables {
 		h := xxhash.New()
-		must(tb, t.db.Table(spec.Name).Scan(nil, nil, func(key, value []byte) bool { _, err := fmt.Fprintf(h, "%x %x,", key, value); return err == nil }))
+		var previous []byte
+		must(tb, t.db.Table(spec.Name).Scan(nil, nil, func(key, value []byte) bool {
+			if spec.Trim != nil { // merges have trimmed some already
+				value = spec.Trim(previous, key, value)
+			}
+			previous = append(previous[:0], key...)
+			_, err := fmt.Fprintf(h, "%x %x,", key, value)
+			return err == nil
+		}))
 		hashes[spec.Name] = h.Sum64()
 	}
 	for _, spec := range Columns {

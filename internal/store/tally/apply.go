@@ -151,7 +151,7 @@ func (ix *Index) lesserRun(a, b RunRef) (RunRef, error) {
 // relay adds a message to the parent's finding, and never an origin.
 func (w *Writer) relay(e *Entry, r, parent *Row) error {
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
-	r.note = w.appendInheritance(r.Seq, e.read.inherited.relayedBy(&e.Claim))
+	r.note = w.appendInheritance(r, e.read.inherited.relayedBy(&e.Claim))
 	return w.standBy(r)
 }
 
@@ -175,7 +175,7 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
 	w.signers.retracts(r.Signer)
 	if r.Role = roleOf(r.Kind, e.read.parents); r.Role == counting.Bystander {
-		r.note = w.appendNote(uint64(run))
+		r.note = w.appendNote(r.Finding, uint64(run))
 		return w.standBy(r)
 	}
 	s := Step{Claim: r.claim(), Text: run}
@@ -192,7 +192,11 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
 	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.BuiltAt, run != 0
-	s.ReportRef, s.KeyRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report), w.storeDigest(r.Signer, ofKey, &e.Claim.Key)
+	s.ReportRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report)
+	s.KeyRef = s.ReportRef
+	if e.Claim.Key != e.Claim.Report {
+		s.KeyRef = w.storeDigest(r.Signer, ofKey, &e.Claim.Key)
+	}
 	r.extended = s.hasExtras()
 	var joins bool
 	if r.Finding, joins, err = w.find(&e.finding, &e.read.finding); err != nil {
@@ -201,7 +205,7 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 		return w.addStep(r, &s)
 	}
 	s.start(r.Origins)
-	r.Finding, r.note = r.Seq, w.appendStep(&s)
+	r.Finding, r.note = r.Seq, w.appendStep(r.Seq, &s)
 	w.scratch = appendNumbers(w.scratch[:0], r.Seq)
 	w.findings.PutHinted(e.finding[:], w.scratch, &e.read.finding)
 	if e.read.filing == nil {
@@ -209,10 +213,9 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 		e.read.filing = w.filing
 	}
 	r.link = uint64(e.read.filing.topic())
-	w.file(e.read.filing, &s, &e.Claim)
 	w.postBirth(Birth{s.Clock, e.finding.start(), r.Seq})
 	w.findingCount++
-	return nil
+	return w.file(e.read.filing, &s, &e.Claim)
 }
 
 func (w *Writer) addStep(r *Row, s *Step) error {
@@ -236,7 +239,7 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	}
 	w.heedKeys(r, &h, before, s)
 	w.heedAge(r.Finding, &h, before, s)
-	r.note, h.LastStep = w.appendStep(s), r.Seq
+	r.note, h.LastStep = w.appendStep(r.Finding, s), r.Seq
 	w.postLevels(r.Finding, &before.Sum, &s.Sum)
 	if h.Claims == 1 {
 		h.Topic = before.topic

@@ -108,8 +108,9 @@ func (a *Auditor) checkRuns(finding uint64, head Head) (err error) {
 func (a *Auditor) checkBirth(finding uint64, head Head, speaker *ledger.Held) error {
 	eldest, eldestErr := a.w.eldestOf(finding, new(seqset.Set))
 	clock, err := a.w.BornAt(finding, &head, math.MaxUint64)
-	want, listed := Birth{eldest.Clock, StartOf(new(speaker.Finding())), finding}, false
-	err = cmp.Or(eldestErr, err, a.w.EachBirth(want, func(b Birth) bool { listed = b == want; return false }))
+	want := Birth{eldest.Clock, keptOf(StartOf(new(speaker.Finding()))), finding}
+	_, listed, getErr := a.w.births.Get(want.appendKey(nil), nil)
+	err = cmp.Or(eldestErr, err, getErr)
 	a.expect(listed && clock == want.Clock && cmp.Or(head.Start, want.Start) == want.Start || err != nil, "its finding is not listed by its oldest claim")
 	return err
 }
@@ -136,6 +137,9 @@ func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) er
 		var kept Step
 		kept, err = a.w.Step(s.Seq)
 		kept.topic = s.topic
+		if s.Cited.Size == 0 && s.Seq != head.LastStep {
+			kept.Previous, kept.Sum = 0, Sum{Steps: kept.Steps}
+		}
 		a.expect(kept == *s || err != nil, "its finding's cards differ from its steps")
 		return err == nil
 	})

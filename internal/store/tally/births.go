@@ -28,10 +28,18 @@ func (a Birth) Compare(b Birth) int {
 // StartOf returns the Start of a finding's births.
 func StartOf(id *claim.FindingID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
-func (k *findingKey) start() uint64 { return binary.BigEndian.Uint64(k[:]) }
+// unkeptOfStart is the bits of a Start that the index leaves out. It matters only among births of one clock.
+const unkeptOfStart = 48
+
+func keptOf(start uint64) uint64 { return start >> unkeptOfStart << unkeptOfStart }
+
+func (k *findingKey) start() uint64 { return keptOf(binary.BigEndian.Uint64(k[:])) }
+
+// Rough returns the first of the places that the index cannot tell from this one.
+func (a Birth) Rough() Birth { return Birth{a.Clock, a.Start | (1<<unkeptOfStart - 1), mostSeq} }
 
 func (a Birth) appendKey(key []byte) []byte {
-	return appendFalling(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, ^a.Clock), ^a.Start), a.Finding)
+	return falling.append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(key, ^a.Clock), uint16(^a.Start>>unkeptOfStart)), a.Finding)
 }
 
 // Epoch names a moment of a store by the claims that it has accepted and dropped. It only rises.
@@ -43,11 +51,17 @@ type Eldest struct {
 	Since      uint64 // the epoch at which the birth last moved, or 0
 }
 
-// EachBirth calls fn, newest first and from one on, for the births that findings have or have had, until it returns false.
-func (ix *Index) EachBirth(from Birth, fn func(Birth) bool) error {
-	return ix.births.Scan(from.appendKey(nil), nil, func(key, _ []byte) bool {
-		return fn(Birth{^binary.BigEndian.Uint64(key), ^binary.BigEndian.Uint64(key[8:]), lastFalling(key)})
+// EachBirth calls fn, newest first and from one on, for the Rough births that findings have or have had, until it returns false.
+func (ix *Index) EachBirth(from Birth, fn func(rough Birth, finding uint64) bool) error {
+	return ix.births.Scan(from.Rough().appendKey(nil), nil, func(key, _ []byte) bool {
+		b := parseBirth(key)
+		return fn(b.Rough(), b.Finding)
 	})
+}
+
+func parseBirth(key []byte) Birth {
+	finding, _ := falling.cut(key[8+2:])
+	return Birth{^binary.BigEndian.Uint64(key), uint64(^binary.BigEndian.Uint16(key[8:])) << unkeptOfStart, finding}
 }
 
 // BornAt returns the clock of a living finding's birth at an epoch, or of its first if it is younger than that.

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -22,6 +23,12 @@ import (
 // Topic names a subject in any letter case. Others may share it, which only costs their readers time.
 type Topic uint32
 
+const topicSize = 4
+
+func (t Topic) append(b []byte) []byte { return binary.BigEndian.AppendUint32(b, uint32(t)) }
+
+func topicIn(b []byte) Topic { return Topic(binary.BigEndian.Uint32(b)) }
+
 func topicOfFolded(folded []byte) Topic { return Topic(xxhash.Sum64(folded)) }
 
 func topicOf(filed string) Topic {
@@ -40,34 +47,19 @@ type Card struct {
 	Whole bool
 }
 
-// A first card is the Topic, the VerdictTag, a byte of flags and the Role, the first step, and any verdict.
-const (
-	firstCardHeader = 4 + 1 + 1
+// A first card is the VerdictTag, the first step, its Cited if that is not its Own, and any verdict.
+const mostVerdict = 48 // a longer one is read from the log
 
-	hasDetails  = 1 << 3 // else the step's clock is its At, and it has no run or trace
-	hasOrigins  = 1 << 4 // else its signer is its one origin
-	hasExtras   = 1 << 5
-	mostVerdict = 48 // a longer one is read from the log
-)
-
-func topicOfFirstCard(_, value []byte) uint64 { return uint64(binary.BigEndian.Uint32(value)) }
+func topicOfFirstCard(key, _ []byte) uint64 {
+	filed := appendUnshifted(make([]byte, 0, 256), SubjectEntry{key: key}.shifted())
+	return uint64(topicOfFolded(AppendFolded(make([]byte, 0, 256), filed)))
+}
 
 // appendFirstCard leaves out the verdict unless the key spells the subject as it was signed.
-func appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) []byte {
-	start := len(b)
-	b = append(binary.BigEndian.AppendUint32(b, uint32(f.topic())), byte(Listed(f).verdict()), byte(s.Role))
-	b = binary.AppendUvarint(binary.LittleEndian.AppendUint64(b, s.At), uint64(s.Enrolment))
-	if s.Clock != s.At || s.Text != 0 || s.Trace != 0 {
-		b = appendNumbers(b, s.Clock-s.At, uint64(s.Text), uint64(s.Trace))
-		b[start+firstCardHeader-1] |= hasDetails
-	}
+func (t timeBase) appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) []byte {
+	b = t.appendStep(append(b, byte(f.verdict())), s, s.Cited != s.Own)
 	if s.Cited != s.Own {
 		b = appendNumbers(b, s.Cited.Ref, uint64(s.Cited.Size))
-		b[start+firstCardHeader-1] |= hasOrigins
-	}
-	if s.hasExtras() {
-		b = s.appendExtras(b)
-		b[start+firstCardHeader-1] |= hasExtras
 	}
 	if f.asSigned() && len(c.Verdict) <= mostVerdict {
 		b = append(b, c.Verdict...)
@@ -75,52 +67,47 @@ func appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) []byte {
 	return b
 }
 
-// readFirst makes c the card of a finding with one claim.
-func (c *Card) readFirst(filed string, finding uint64, value []byte) (err error) {
-	if len(value) < firstCardHeader+8 {
+// readFirst makes c the card of a finding with one claim, but for its Topic.
+func (c *Card) readFirst(t timeBase, filed string, finding uint64, value []byte) error {
+	if len(value) == 0 {
 		return errCutShort
 	}
-	var signer [1]uint64
-	var details [3]uint64
-	flags, at := value[firstCardHeader-1], binary.LittleEndian.Uint64(value[firstCardHeader:])
-	rest, err := readNumbers(value[firstCardHeader+8:], signer[:])
-	if flags&hasDetails != 0 && err == nil {
-		rest, err = readNumbers(rest, details[:])
-	}
-	origins := [2]uint64{lineage.One(uint32(signer[0])).Ref, 1}
-	if flags&hasOrigins != 0 && err == nil {
+	*c = Card{Finding: finding, Tag: VerdictTag(value[0]), Head: firstHead(finding), Whole: true}
+	rest, cites, err := t.readStep(value[1:], finding, &c.Step)
+	origins := [2]uint64{lineage.One(c.Step.Enrolment).Ref, 1}
+	if cites && err == nil {
 		rest, err = readNumbers(rest, origins[:])
 	}
-	var extras [extraNumbers]uint64
-	if flags&hasExtras != 0 && err == nil {
-		rest, err = readNumbers(rest, extras[:])
-	}
-	*c = Card{Finding: finding, Tag: VerdictTag(value[4]), Head: firstHead(finding), Whole: true}
-	c.Head.Topic = Topic(binary.BigEndian.Uint32(value))
 	if len(rest) > 0 {
 		c.Subject, c.Verdict = filed, string(rest)
 	}
-	c.Step = Step{Text: RunRef(details[1]), Claim: counting.Claim{
-		Seq: finding, At: at, Clock: at + details[0], Trace: counting.Trace(details[2]), Enrolment: uint32(signer[0]), Role: counting.Role(flags & 7),
-	}}
-	c.Step.setExtras(extras[:])
 	c.Step.start(lineage.Origins{Ref: origins[0], Size: uint32(origins[1])})
 	return err
 }
 
-// A later card's key is the Topic, the finding and the step, both newest first. Bystanders share one card, before
-// the steps. Its value is the head's Claims and Relays, or nothing once the finding is thinned. A step's goes on with the step.
+// A later card's key is the Topic, the finding and the step, both newest first. Bystanders share one card, whose key ends before
+// any step. Its value is the head's Claims and Relays, or nothing once the finding is thinned. A step's has the
+// step and its Steps before those, and its Sum after them. Only the newest needs more than the first two: see trimCard.
 const ofBystander = mostSeq
 
 func appendCardKey(key []byte, topic Topic, finding, step uint64) []byte {
-	return appendFalling(appendFalling(binary.BigEndian.AppendUint32(key, uint32(topic)), finding), step)
+	key = falling.append(topic.append(key), finding)
+	if step == ofBystander {
+		return key
+	}
+	return falling.append(key, step-finding)
 }
 
 func parseCardKey(key []byte) (finding, step uint64) {
-	return lastFalling(key[:len(key)-seqSize]), lastFalling(key)
+	finding, rest := falling.cut(key[topicSize:])
+	if len(rest) == 0 {
+		return finding, ofBystander
+	}
+	step, _ = falling.cut(rest)
+	return finding, finding + step
 }
 
-func topicOfCard(key, _ []byte) uint64 { return uint64(binary.BigEndian.Uint32(key)) }
+func topicOfCard(key, _ []byte) uint64 { return uint64(topicIn(key)) }
 
 // putCard writes the card of the claim that has just joined a finding. A Bystander has no step.
 func (w *Writer) putCard(r *Row, h *Head, s *Step) {
@@ -132,11 +119,23 @@ func (w *Writer) putCard(r *Row, h *Head, s *Step) {
 		step = s.Seq
 	}
 	key := appendCardKey(w.scratch[:0], h.Topic, r.Finding, step)
-	w.scratch = appendNumbers(key, h.Claims, h.Relays)
-	if s != nil {
-		w.scratch = s.appendCard(w.scratch)
+	if s == nil {
+		w.scratch = appendNumbers(key, h.Claims, h.Relays)
+	} else {
+		w.scratch = appendNumbers(w.base.appendStep(key, s, false), s.Steps, h.Claims, h.Relays)
+		w.scratch = appendSparse(w.scratch, s.appendSum(make([]uint64, 0, sumNumbers), r.Finding)...)
 	}
 	w.cards.Put(w.scratch[:len(key)], w.scratch[len(key):])
+}
+
+// trimCard shortens a step's card that follows that of a later step of its finding.
+func trimCard(previous, key, value []byte) []byte {
+	_, step := falling.cut(key[topicSize:])
+	if ofFinding := key[:len(key)-len(step)]; len(previous) <= len(ofFinding) || !bytes.HasPrefix(previous, ofFinding) {
+		return value
+	}
+	rest, _ := timeBase(0).readLaterStep(value, 0, new(Step)) // a malformed card leaves no rest, and so stays whole
+	return value[:len(value)-len(rest)]
 }
 
 // voidCards tells readers that a finding's cards no longer count.
@@ -144,35 +143,34 @@ func (w *Writer) voidCards(finding uint64, h *Head) {
 	w.cards.Put(appendCardKey(w.scratch[:0], h.Topic, finding, ofBystander), nil)
 }
 
-// appendCard appends what a step's row would tell, and then what its note does.
-func (s *Step) appendCard(b []byte) []byte {
-	return s.appendNumbers(binary.LittleEndian.AppendUint64(appendNumbers(b, uint64(s.Enrolment)<<3|uint64(s.Role)), s.At))
+// appendStep appends what a step's row would tell, with a flag, and then its own numbers unless all are 0.
+func (t timeBase) appendStep(b []byte, s *Step, flag bool) []byte {
+	at, plain := t.short(s.At), s.Text == 0 && s.Clock == s.At && s.detail() == 0 && !s.hasExtras()
+	b = appendNumbers(b, at>>60<<33|uint64(s.Enrolment)<<1|bit(plain), at<<4|bit(flag)<<3|uint64(s.Role))
+	if plain {
+		return b
+	}
+	return appendSparse(b, s.appendOwn(make([]uint64, 0, ownNumbers))...)
 }
 
-// readCard undoes appendCard.
-func (s *Step) readCard(seq uint64, b []byte) error {
-	var n [1]uint64
-	b, err := readNumbers(b, n[:])
-	if err != nil || len(b) < 8 {
-		return errCutShort
+// readStep undoes appendStep.
+func (t timeBase) readStep(b []byte, seq uint64, s *Step) (rest []byte, flag bool, err error) {
+	var row [2]uint64
+	var n [ownNumbers]uint64
+	if rest, err = readNumbers(b, row[:]); err == nil && row[0]&1 == 0 {
+		rest, err = readSparse(rest, n[:])
 	}
-	s.Claim = counting.Claim{Seq: seq, At: binary.LittleEndian.Uint64(b), Enrolment: uint32(n[0] >> 3), Role: counting.Role(n[0] & 7)}
-	var room [stepNumbers + extraNumbers]uint64
-	numbers := room[:stepNumbers]
-	b, err = readNumbers(b[8:], numbers)
-	if len(b) > 0 {
-		numbers = room[:]
-		_, err = readNumbers(b, numbers[stepNumbers:])
-	}
-	s.setNumbers(numbers)
-	return err
+	*s = Step{Claim: counting.Claim{Seq: seq, At: t.clock(row[0]>>33<<60 | row[1]>>4), Enrolment: uint32(row[0] >> 1), Role: counting.Role(row[1] & 7)}}
+	s.setOwn(n[:])
+	return rest, row[1]&8 != 0, err
 }
 
 // scanCards calls fn for a topic's cards from one on, to the last of a finding, until it returns false.
 func (ix *Index) scanCards(topic Topic, finding, step, lastFinding uint64, fn func(finding, step uint64, value []byte) bool) error {
-	// No later step has the seq 0.
-	keys := appendCardKey(appendCardKey(make([]byte, 0, 48), topic, finding, step), topic, lastFinding, 0)
-	return ix.cards.ScanGroup(uint64(topic), keys[:len(keys)/2], keys[len(keys)/2:], func(key, value []byte) bool {
+	// A finding's first step has no later card.
+	from := appendCardKey(make([]byte, 0, 48), topic, finding, step)
+	to := appendCardKey(from[len(from):], topic, lastFinding, lastFinding)
+	return ix.cards.ScanGroup(uint64(topic), from, to, func(key, value []byte) bool {
 		finding, step := parseCardKey(key)
 		return fn(finding, step, value)
 	})
@@ -190,7 +188,7 @@ func (ix *Index) update(cards []Card) (err error) {
 				cards, passed = cards[1:], 0
 			}
 			if c := &cards[0]; c.Finding == finding && c.Step.Seq == finding {
-				err = c.readLater(step, value)
+				err = c.readLater(ix.base, step, value)
 			} else {
 				passed++
 				if passed > mostPassed {
@@ -207,19 +205,35 @@ func (ix *Index) update(cards []Card) (err error) {
 	return err
 }
 
-func (c *Card) readLater(step uint64, value []byte) error {
-	if len(value) == 0 {
+// readLaterStep reads a later step's card as far as trimCard leaves it.
+func (t timeBase) readLaterStep(value []byte, seq uint64, s *Step) (rest []byte, err error) {
+	var steps [1]uint64
+	if rest, _, err = t.readStep(value, seq, s); err == nil {
+		rest, err = readNumbers(rest, steps[:])
+	}
+	s.Steps = steps[0]
+	return rest, err
+}
+
+func (c *Card) readLater(t timeBase, step uint64, value []byte) (err error) {
+	if step != ofBystander {
+		value, err = t.readLaterStep(value, step, &c.Step)
+	}
+	if len(value) == 0 { // a trimmed card comes first only in a thinned finding
 		c.Whole = false
-		return nil
+		return err
 	}
 	var n [2]uint64
-	rest, err := readNumbers(value, n[:])
+	value, err = readNumbers(value, n[:])
 	c.Head.Claims, c.Head.Relays = max(c.Head.Claims, n[0]), max(c.Head.Relays, n[1])
 	if step == ofBystander || err != nil {
 		return err
 	}
+	var sum [sumNumbers]uint64
+	_, err = readSparse(value, sum[:])
+	c.Step.setSum(c.Finding, sum[:])
 	c.Head.LastStep = step
-	return c.Step.readCard(step, rest)
+	return err
 }
 
 // EachCard calls fn, newest first, for the findings with a filed subject that are not above from and
@@ -235,11 +249,13 @@ func (ix *Index) EachCard(filed string, from uint64, batch int, wanted func(Verd
 		}
 		cards = cards[:0]
 	}
-	first := appendKeyEnd(shifted([]byte(filed)), from)
-	scanErr := ix.subjects.ScanGroup(uint64(topicOf(filed)), first, endOfPrefix(first[:len(filed)+1]), func(key, value []byte) bool {
+	first, topic := appendKeyEnd(shifted([]byte(filed)), from), topicOf(filed)
+	scanErr := ix.subjects.ScanGroup(uint64(topic), first, endOfPrefix(first[:len(filed)+1]), func(key, value []byte) bool {
 		cards = slices.Grow(cards, 1)[:len(cards)+1]
 		c := &cards[len(cards)-1]
-		if err = c.readFirst(filed, findingOfSubjectKey(key), value); err == nil && wanted != nil && !wanted(c.Tag) {
+		err = c.readFirst(ix.base, filed, findingOfSubjectKey(key), value)
+		c.Head.Topic = topic
+		if err == nil && wanted != nil && !wanted(c.Tag) {
 			cards = cards[:len(cards)-1]
 		} else if err == nil && len(cards) == batch {
 			flush()
@@ -255,20 +271,18 @@ func (ix *Index) EachCard(filed string, from uint64, batch int, wanted func(Verd
 // leastCarded is the fewest steps that cost less to read from cards than by their links.
 const leastCarded = 4
 
-// EachStep calls fn for the last so many steps up to one, newest first, until it returns false. The finding must not be thinned.
+// EachStep calls fn for the last so many steps up to one, newest first, until it returns false.
+// The finding must not be thinned. Of an earlier step's Previous and Sum, only Steps is sure to be set.
 func (ix *Index) EachStep(finding uint64, h *Head, s Step, n int, fn func(*Step) bool) (err error) {
 	more := fn(&s)
 	n--
 	if more && n >= leastCarded {
 		scanErr := ix.scanCards(h.Topic, finding, s.Previous, finding, func(_, step uint64, value []byte) bool {
-			if step != s.Previous {
-				return false
-			}
-			err = s.readCard(step, skipNumbers(value, 2))
+			_, err = ix.base.readLaterStep(value, step, &s)
 			n, more = n-1, err == nil && fn(&s)
 			return more && n > 0
 		})
-		err = cmp.Or(err, scanErr)
+		s.Previous, err = finding, cmp.Or(err, scanErr) // only the first step has no card here
 	}
 	for ; more && n > 0 && err == nil; n-- {
 		s, err = ix.Step(s.Previous)

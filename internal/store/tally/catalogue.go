@@ -13,44 +13,17 @@ import (
 )
 
 // The catalogue lists the findings in order, each with its folded subject and a
-// number for its verdict. It is all that search costs a node that is never searched.
+// number for its verdict.
 // It is cut into blocks, each known by the finding that it first started with. The
 // last block is in the State, and goes into the table when it is full.
 
-// Block is entries end to end: the subject's length (2 bytes), the finding (7), the Level
-// of its first claim's origins (1), the verdict (4), the subject.
-type Block []byte
+// Blocks grow with the store between these sizes, so that a small one has some too.
+const leastBlock, mostBlock = 256, 16 << 10
 
-const (
-	entryHeader = 2 + 8 + 4
-	// Blocks grow with the store between these sizes, so that a small one has some too.
-	leastBlock, MostBlock = 256, 16 << 10
-)
-
-// Listed is one entry of a Block.
-type Listed []byte
-
-// Finding returns the entry's finding, which may have been dropped.
-func (l Listed) Finding() uint64 { return binary.LittleEndian.Uint64(l[2:]) & (1<<56 - 1) }
-
-func (l Listed) level() int { return int(l[9]) }
-
-func (l Listed) verdict() uint32 { return binary.LittleEndian.Uint32(l[10:]) }
-
-// Subject returns the finding's folded subject.
-func (l Listed) Subject() []byte { return l[entryHeader:] }
-
-func sizeOfListed(b []byte) int { return entryHeader + int(binary.LittleEndian.Uint16(b)) }
-
-// All yields the block's entries, oldest first.
-func (b Block) All(yield func(Listed) bool) {
-	for len(b) >= entryHeader {
-		end := min(sizeOfListed(b), len(b))
-		if !yield(Listed(b[:end])) {
-			return
-		}
-		b = b[end:]
-	}
+// openBlock is the catalogue's last block. It is only appended to, so a copy is a view.
+type openBlock struct {
+	Block
+	levels []byte // for each finding, the Level of its first claim's origins
 }
 
 // AppendFolded appends text with each letter in one case.
@@ -78,59 +51,67 @@ func AppendFolded(b, text []byte) []byte {
 // verdictNumber names a verdict, however it is spelt. Verdicts may share one, so readers check.
 func verdictNumber(verdict string) uint32 {
 	if !isTrimmedASCII(verdict) {
-		return uint32(xxhash.Sum64String(claim.NormalVerdict(verdict)))
+		return uint32(xxhash.Sum64String(claim.NormalVerdict(verdict))) % verdictNumbers
 	}
-	return uint32(xxhash.Sum64(AppendFolded(make([]byte, 0, 64), []byte(verdict))))
-}
-
-// appendListed appends an entry whose finding is left 0.
-func appendListed(b, filed []byte, verdict string) []byte {
-	start := len(b)
-	b = AppendFolded(binary.LittleEndian.AppendUint32(append(b, make([]byte, 2+8)...), verdictNumber(verdict)), filed)
-	binary.LittleEndian.PutUint16(b[start:], uint16(len(b)-start-entryHeader))
-	return b
+	return uint32(xxhash.Sum64(AppendFolded(make([]byte, 0, 64), []byte(verdict)))) % verdictNumbers
 }
 
 // list adds a new finding to the catalogue.
-func (w *Writer) list(entry Listed, finding uint64, level int) {
-	size := int(min(max(leastBlock, 8*w.findingCount), MostBlock))
-	if len(w.tail) > 0 && len(w.tail)+len(entry) > size {
-		w.closeBlock()
+func (w *Writer) list(finding uint64, verdict uint32, folded []byte, level int) (err error) {
+	size := int(min(max(leastBlock, 8*w.findingCount), mostBlock))
+	if !w.tail.empty() && len(w.tail.entries)+len(w.tail.subjects)+len(folded) > size {
+		err = w.closeBlock()
 	}
-	if w.tail == nil {
-		w.tail = make(Block, 0, size)
+	if w.tail.empty() {
+		w.tail.Block = Block{first: finding, last: finding, subjects: make([]byte, 0, size)}
 	}
-	w.tail = append(w.tail, entry...)
-	binary.LittleEndian.PutUint64(w.tail[len(w.tail)-len(entry)+2:], finding|uint64(level)<<56)
+	w.tail.add(finding, verdict, folded)
+	w.tail.levels = append(w.tail.levels, byte(level))
+	return err
 }
 
-func (w *Writer) closeBlock() {
-	block := Listed(w.tail).Finding()
-	verdicts, top := make([]uint32, 0, 512), 0
-	for l := range w.tail.All {
-		verdicts, top = append(verdicts, l.verdict()), max(top, l.level())
+func (w *Writer) closeBlock() error {
+	b, verdicts := w.tail, make([]uint32, 0, 512)
+	w.tail = openBlock{}
+	for level, room := 1, make([]byte, 0, 1024); level <= int(slices.Max(b.levels)); level++ {
+		w.post(listOfFirstLevel, uint64(level), b.first, b.appendAtLevel(room, level))
 	}
-	for level, room := 1, make([]byte, 0, 1024); level <= top; level++ {
-		w.post(listOfFirstLevel, uint64(level), block, w.tail.appendAtLevel(room, level))
+	for _, verdict := range b.verdicts {
+		verdicts = append(verdicts, verdict)
 	}
 	slices.Sort(verdicts)
 	for _, verdict := range slices.Compact(verdicts) {
-		w.post(listOfVerdict, uint64(verdict), block, nil)
+		w.post(listOfVerdict, uint64(verdict), b.first, nil)
 	}
-	w.post(listOfBlocks, 0, block, nil)
-	w.catalogue.Put(seqKey(nil, block), w.tail)
-	w.tail = nil
+	w.scratch = b.appendStored(w.scratch[:0])
+	w.catalogue.Put(seqKey(nil, b.first), w.scratch)
+	return w.shelve(&b.Block)
 }
 
 // appendAtLevel appends how far each finding that started at a level or above lies from the last such, or from the block's first.
-func (b Block) appendAtLevel(gaps []byte, level int) []byte {
-	last := Listed(b).Finding()
-	for l := range b.All {
-		if l.level() >= level {
-			gaps, last = binary.AppendUvarint(gaps, l.Finding()-last), l.Finding()
+func (b *openBlock) appendAtLevel(gaps []byte, level int) []byte {
+	last, levels := b.first, b.levels
+	for finding := range b.verdicts {
+		if int(levels[0]) >= level {
+			gaps, last = binary.AppendUvarint(gaps, finding-last), finding
 		}
+		levels = levels[1:]
 	}
 	return gaps
+}
+
+// appendTo appends the block as the index's meta has it.
+func (b *openBlock) appendTo(meta []byte) []byte {
+	return slices.Concat(appendNumbers(meta, b.first, b.last, uint64(len(b.levels)), uint64(len(b.entries))), b.levels, b.entries, b.subjects)
+}
+
+func parseOpenBlock(meta []byte) (openBlock, error) {
+	var n [4]uint64
+	rest, err := readNumbers(meta, n[:])
+	if err != nil || max(n[2], n[2]+n[3]) > uint64(len(rest)) {
+		return openBlock{}, errCutShort
+	}
+	return openBlock{Block{n[0], n[1], slices.Clone(rest[n[2]:][:n[3]]), slices.Clone(rest[n[2]+n[3]:])}, slices.Clone(rest[:n[2]])}, nil
 }
 
 // findingsAfter undoes appendAtLevel.
@@ -151,53 +132,58 @@ func (ix *Index) startedAt(level int) Falling {
 			slices.Reverse(findings)
 			return !slices.ContainsFunc(findings, func(finding uint64) bool { return finding <= from && !fn(finding) })
 		}
-		if len(ix.tail) > 0 && !inBlock(Listed(ix.tail).Finding(), ix.tail.appendAtLevel(nil, level)) {
+		if !ix.tail.empty() && !inBlock(ix.tail.first, ix.tail.appendAtLevel(nil, level)) {
 			return nil
 		}
 		return ix.eachPosting(listOfFirstLevel, uint64(level), from, inBlock)
 	}
 }
 
-// Closed reports whether a block will get no more entries.
-func (ix *Index) Closed(block uint64) bool {
-	return len(ix.tail) == 0 || block != Listed(ix.tail).Finding()
-}
+// closed reports whether a block will get no more entries.
+func (ix *Index) closed(block uint64) bool { return ix.tail.empty() || block != ix.tail.first }
 
-// Block returns a block, which it may keep in buffer. One that has been swept away is empty.
-func (ix *Index) Block(block uint64, buffer []byte) (Block, error) {
-	if !ix.Closed(block) {
-		return ix.tail, nil
+// BlockRoom is the memory of one Block at a time.
+type BlockRoom struct{ stored, subjects []byte }
+
+// Block returns a block. One that has been swept away is empty.
+func (ix *Index) Block(block uint64, room *BlockRoom) (Block, error) {
+	b, err := ix.storedBlock(block, room)
+	if err == nil && ix.closed(block) {
+		err = b.expand(room)
 	}
-	b, _, err := ix.catalogue.Get(seqKey(nil, block), buffer)
 	return b, err
 }
 
-// EachBlock calls fn, newest first, for the blocks that could hold findings not above from, until it returns false.
-func (ix *Index) EachBlock(from uint64, fn func(block uint64) bool) error {
-	return ix.eachBlockIn(listOfBlocks, 0, from, fn)
+// storedBlock is Block, but leaves the subjects of a closed one compressed.
+func (ix *Index) storedBlock(block uint64, room *BlockRoom) (b Block, err error) {
+	if !ix.closed(block) {
+		return ix.tail.Block, nil
+	}
+	var found bool
+	if room.stored, found, err = ix.catalogue.Get(seqKey(nil, block), room.stored); !found {
+		return b, err
+	}
+	return parseStored(block, room.stored)
 }
 
-func (ix *Index) eachBlockIn(kind listKind, number, from uint64, fn func(block uint64) bool) error {
-	if len(ix.tail) > 0 && Listed(ix.tail).Finding() <= from && !fn(Listed(ix.tail).Finding()) {
+func (ix *Index) eachBlockIn(kind listKind, number, from uint64, fn func(block uint64, value []byte) bool) error {
+	if !ix.tail.empty() && ix.tail.first <= from && !fn(ix.tail.first, nil) {
 		return nil
 	}
-	return ix.eachPosting(kind, number, from, func(block uint64, _ []byte) bool { return fn(block) })
+	return ix.eachPosting(kind, number, from, fn)
 }
 
-// listed lists the findings that are wanted in the blocks of a list.
-func (ix *Index) listed(kind listKind, number uint64, wanted func(Listed) bool) Falling {
+// listed lists the findings whose verdictNumbers are wanted, in the blocks of a list.
+func (ix *Index) listed(kind listKind, number uint64, wanted func(verdict uint32) bool) Falling {
 	return func(from uint64, fn func(uint64) bool) (err error) {
-		var b Block
+		var room BlockRoom
 		var findings []uint64
-		listErr := ix.eachBlockIn(kind, number, from, func(block uint64) bool {
-			entries, readErr := ix.Block(block, b)
+		listErr := ix.eachBlockIn(kind, number, from, func(block uint64, _ []byte) bool {
+			b, readErr := ix.storedBlock(block, &room)
 			findings, err = findings[:0], readErr
-			if ix.Closed(block) {
-				b = entries // the buffer for the next
-			}
-			for l := range entries.All {
-				if l.Finding() <= from && wanted(l) {
-					findings = append(findings, l.Finding())
+			for finding, verdict := range b.verdicts {
+				if finding <= from && wanted(verdict) {
+					findings = append(findings, finding)
 				}
 			}
 			slices.Reverse(findings)
@@ -208,10 +194,10 @@ func (ix *Index) listed(kind listKind, number uint64, wanted func(Listed) bool) 
 }
 
 // All lists every finding.
-func (ix *Index) All() Falling { return ix.listed(listOfBlocks, 0, func(Listed) bool { return true }) }
+func (ix *Index) All() Falling { return ix.listed(listOfBlocks, 0, func(uint32) bool { return true }) }
 
 // WithVerdict lists every finding that could have a verdict.
 func (ix *Index) WithVerdict(verdict string) Falling {
 	number := verdictNumber(verdict)
-	return ix.listed(listOfVerdict, uint64(number), func(l Listed) bool { return l.verdict() == number })
+	return ix.listed(listOfVerdict, uint64(number), func(other uint32) bool { return other == number })
 }

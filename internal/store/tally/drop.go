@@ -119,7 +119,7 @@ func (ix *Index) eachHead(from, to uint64, fn func(finding uint64, h *Head) bool
 		if len(key) != 8 { // a base
 			return true
 		}
-		h, err = parseHead(seqOfKey(key), value, true)
+		h, err = ix.parseHead(seqOfKey(key), value, true)
 		return err == nil && fn(seqOfKey(key), &h)
 	})
 	return cmp.Or(err, scanErr)

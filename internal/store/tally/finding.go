@@ -15,7 +15,7 @@ import (
 type findingKey [KeptOfFinding + 8]byte
 
 // KeptOfFinding is how many bytes of a finding's id the index has.
-const KeptOfFinding = 8
+const KeptOfFinding = 4
 
 // salt is drawn when an index is made, and never leaves the node.
 type salt [4]uint64
@@ -72,7 +72,7 @@ type Head struct {
 	// Floor is 0, or the seq below which some of its claims may have been dropped.
 	Floor uint64
 	Topic Topic // left 0 while it has one claim
-	// Eldest is left 0 while it has one step, and Start, which is that of its Birth, while it has one observation or derivation.
+	// Eldest is left 0 while it has one step, and Start, which is what the births table keeps of it, while it has one observation or derivation.
 	Eldest Eldest
 	Start  uint64
 	// Keyed is 0, or above the clock of each of its observations that has a key. It is left 0 while it has one step.
@@ -86,13 +86,13 @@ func (h *Head) Thinned() bool { return h.Floor != 0 }
 // Head returns a finding's head.
 func (ix *Index) Head(finding uint64) (Head, error) { return ix.head(finding, &index.Hint{}) }
 
-// A head has one more number if it is Keyed.
+// A head is its Topic, and so many sparse numbers.
 const headNumbers = 11
 
 func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
 	var buffer [8 + (headNumbers+1)*binary.MaxVarintLen64]byte
 	value, found, err := ix.heads.GetHinted(seqKey(buffer[:0:8], finding), hint, buffer[8:8])
-	h, parseErr := parseHead(finding, value, found)
+	h, parseErr := ix.parseHead(finding, value, found)
 	if err == nil {
 		err = parseErr
 	}
@@ -100,14 +100,22 @@ func (ix *Index) head(finding uint64, hint *index.Hint) (Head, error) {
 }
 
 // parseHead reads a value of the heads table. A finding has none until its second claim.
-func parseHead(finding uint64, value []byte, found bool) (Head, error) {
+func (ix *Index) parseHead(finding uint64, value []byte, found bool) (Head, error) {
 	if !found {
 		return firstHead(finding), nil
 	}
 	var n [headNumbers]uint64
-	rest, err := readNumbers(value, n[:])
-	keyed, _ := binary.Uvarint(rest)
-	return Head{n[0], n[1], finding + n[2], finding + n[3], finding + n[4], n[5], Topic(n[6]), Eldest{n[7], n[8], n[9]}, n[10], keyed}, err
+	if _, err := readSparse(value[min(topicSize, len(value)):], n[:]); err != nil {
+		return Head{}, err
+	}
+	h := Head{
+		Topic: topicIn(value), Claims: 1 + n[0] + n[1], Relays: n[1], Last: finding + n[2], LastStep: finding,
+		Start: n[4] << unkeptOfStart, Speaker: finding + n[7], Floor: n[8], Keyed: n[10],
+	}
+	if n[3] != 0 {
+		h.LastStep, h.Eldest = h.Last+1-n[3], Eldest{finding + n[6], ix.base.clock(n[5]), n[9]}
+	}
+	return h, nil
 }
 
 func firstHead(finding uint64) Head {
@@ -115,11 +123,11 @@ func firstHead(finding uint64) Head {
 }
 
 func (w *Writer) putHead(finding uint64, h *Head, hint *index.Hint) {
-	w.scratch = appendNumbers(seqKey(w.scratch[:0], finding), h.Claims, h.Relays, h.Last-finding, h.LastStep-finding, h.Speaker-finding, h.Floor, uint64(h.Topic),
-		h.Eldest.Seq, h.Eldest.Clock, h.Eldest.Since, h.Start)
-	if h.Keyed != 0 {
-		w.scratch = appendNumbers(w.scratch, h.Keyed)
-	}
+	several := bit(h.LastStep != finding) // steps
+	w.scratch = appendSparse(h.Topic.append(seqKey(w.scratch[:0], finding)),
+		h.Claims-h.Relays-1, h.Relays, h.Last-finding, several*(h.Last+1-h.LastStep), h.Start>>unkeptOfStart,
+		several*w.base.short(h.Eldest.Clock), several*(h.Eldest.Seq-finding), h.Speaker-finding, h.Floor, h.Eldest.Since, h.Keyed,
+	)
 	w.heads.PutHinted(w.scratch[:8], w.scratch[8:], hint)
 }
 

@@ -28,7 +28,6 @@ package tally
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
@@ -43,8 +42,8 @@ const Version = 17
 var (
 	Tables = []index.TableSpec{
 		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
-		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
-		{Name: "births"}, {Name: "runs", Lookups: true},
+		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard, Trim: trimCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
+		{Name: "births"}, {Name: "runs", Lookups: true}, {Name: "filters"},
 	}
 	Columns = []index.ColumnSpec{
 		{Name: "rows", Row: rowSize, Fields: rowFields}, {Name: "notes"}, {Name: "lineage"},
@@ -72,6 +71,7 @@ type Index struct {
 	findings    *index.Table // findingKey → finding
 	heads       *index.Table // finding → Head, once it has a second claim
 	catalogue   *index.Table // the finding that a Block is known by → the Block
+	filters     *index.Table // see filters.go
 	subjects    *index.Table // subjectKey → the first card
 	cards       *index.Table // cardKey → a later card
 	postings    *index.Table // postingKey
@@ -90,8 +90,8 @@ type Index struct {
 
 // unposted is what readers need of the writer's memory. Most is the newest entries of the lists that are posted in bulk, which are only appended to.
 type unposted struct {
-	tail Block    // the catalogue's last
-	page []uint32 // the signer of each claim in the last page
+	tail openBlock // the catalogue's last
+	page []uint32  // the signer of each claim in the last page
 
 	retractedBelow uint64 // no retraction has this seq or a higher one
 	salt           salt
@@ -105,7 +105,7 @@ func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
 		subjects: parts.Table("subjects"), cards: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
-		births: parts.Table("births"), runs: parts.Table("runs"),
+		births: parts.Table("births"), runs: parts.Table("runs"), filters: parts.Table("filters"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
 		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}
@@ -115,48 +115,8 @@ func seqKey(key []byte, seq uint64) []byte { return binary.BigEndian.AppendUint6
 
 func seqOfKey(key []byte) uint64 { return binary.BigEndian.Uint64(key) }
 
-// A seq has 56 bits. In the keys of subjects and cards, the highest comes first.
-const seqSize, mostSeq = 7, 1<<56 - 1
-
-func appendFalling(key []byte, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(key, ^min(seq, mostSeq)<<8)[:len(key)+seqSize]
-}
-
-// lastFalling returns the seq at the end of a key, which has something before it.
-func lastFalling(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) & mostSeq }
+// A seq has 56 bits.
+const mostSeq = 1<<56 - 1
 
 // Claims returns the seq that the next claim will get.
 func (ix *Index) Claims() uint64 { return ix.rows.Len() / rowSize }
-
-func appendNumbers(b []byte, numbers ...uint64) []byte {
-	for _, n := range numbers {
-		b = binary.AppendUvarint(b, n)
-	}
-	return b
-}
-
-// readNumbers fills numbers from the start of b, and returns the rest.
-func readNumbers(b []byte, numbers []uint64) (rest []byte, err error) {
-	at := 0
-	for i := range numbers {
-		if at < len(b) && b[at] < 0x80 { // most are small
-			numbers[i], at = uint64(b[at]), at+1
-			continue
-		}
-		n, size := binary.Uvarint(b[at:])
-		if size <= 0 {
-			return nil, errCutShort
-		}
-		numbers[i], at = n, at+size
-	}
-	return b[at:], nil
-}
-
-var errCutShort = fmt.Errorf("%w: an entry is cut short", ledger.ErrInconsistent)
-
-func bit(set bool) uint64 {
-	if set {
-		return 1
-	}
-	return 0
-}

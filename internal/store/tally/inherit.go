@@ -50,8 +50,8 @@ func (h Inheritance) Confidence(ofSource *uint16) *uint16 {
 
 const inheritanceNumbers = 5
 
-func (w *Writer) appendInheritance(seq uint64, h Inheritance) noteRef {
-	return w.appendNote(uint64(h.run), seq-h.Source, h.Hops, h.confidence<<1|bit(h.BodyDropped), h.EvidenceDropped)
+func (w *Writer) appendInheritance(r *Row, h Inheritance) noteRef {
+	return w.appendNote(r.Finding, uint64(h.run), back(r.Finding, r.Seq, h.Source), h.Hops-1, h.confidence<<1|bit(h.BodyDropped), zigzag(h.EvidenceDropped))
 }
 
 // Inheritance returns a claim's inheritance. One that is no relay is its own source.
@@ -63,6 +63,7 @@ func (ix *Index) Inheritance(r *Row) (Inheritance, error) {
 	var n [inheritanceNumbers]uint64
 	err := ix.readNote(r.note, n[:])
 	return Inheritance{
-		run: RunRef(n[0]), Source: r.Seq - n[1], Hops: n[2], confidence: n[3] >> 1, BodyDropped: n[3]&1 == 1, EvidenceDropped: n[4],
+		run: RunRef(n[0]), Source: backTo(r.Finding, r.Seq, n[1]), Hops: n[2] + 1,
+		confidence: n[3] >> 1, BodyDropped: n[3]&1 == 1, EvidenceDropped: unzigzag(n[4]),
 	}, err
 }

@@ -16,17 +16,12 @@ func (r noteRef) offset() uint64 { return uint64(r) - 1 }
 // RunRef refers to the text of a run. 0 is none. Equal texts may have different references.
 type RunRef noteRef
 
-// mostNumbers is the most that a note has before its parents' distances.
-const mostNumbers = stepNumbers + extraNumbers + 1
+// A note is sparse numbers, of which the first is a RunRef, and then its claim's parents. mostNoteBytes leaves out all but one of those.
+const mostNoteBytes = (len(stepNumbers{}) + 2) * binary.MaxVarintLen64
 
 // appendNote stores the note of the claim that is being applied.
-func (w *Writer) appendNote(numbers ...uint64) noteRef {
-	return w.endNote(appendNumbers(w.scratch[:0], numbers...))
-}
-
-// endNote is appendNote for numbers that are in the scratch space.
-func (w *Writer) endNote(numbers []byte) noteRef {
-	w.scratch = appendParents(numbers, w.entry)
+func (w *Writer) appendNote(finding uint64, numbers ...uint64) noteRef {
+	w.scratch = appendParents(appendSparse(w.scratch[:0], numbers...), finding, w.entry)
 	return noteRef(w.notes.Append(w.scratch) + 1)
 }
 
@@ -40,14 +35,19 @@ func (ix *Index) noteBytes(ref noteRef, b []byte) ([]byte, error) {
 	return b, ix.notes.ReadAt(b, offset)
 }
 
-// readNote fills numbers from the start of a note.
+// readNote fills numbers, which are 0, from the start of a note.
 func (ix *Index) readNote(ref noteRef, numbers []uint64) error {
-	var buffer [mostNumbers * binary.MaxVarintLen64]byte
-	b, err := ix.noteBytes(ref, buffer[:len(numbers)*binary.MaxVarintLen64])
-	if err == nil {
-		_, err = readNumbers(b, numbers)
+	const usual = 40 // reading more would often take a second page
+	var buffer [mostNoteBytes]byte
+	for _, size := range [...]int{usual, mostNoteBytes} {
+		b, err := ix.noteBytes(ref, buffer[:size])
+		if err != nil {
+			return err
+		} else if _, err := readSparse(b, numbers); err == nil {
+			return nil
+		}
 	}
-	return err
+	return errCutShort
 }
 
 // appendRun stores the text of a run, which is never empty, after its length less one.

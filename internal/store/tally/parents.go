@@ -5,12 +5,16 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/counting"
 )
 
-// A claim's note ends with its parents: how many, and how far back each lies. Only a collector reads them.
+// A claim's note ends with its parents: how far back each lies, after their number if it is a derivation. Only a collector reads them.
 
-func appendParents(b []byte, e *Entry) []byte {
+func appendParents(b []byte, finding uint64, e *Entry) []byte {
+	if e.Claim.Kind == claim.Observe {
+		return b
+	} else if e.Claim.Kind != claim.Derive {
+		return binary.AppendUvarint(b, back(finding, e.Seq, e.Parents[0]))
+	}
 	b = binary.AppendUvarint(b, uint64(len(e.Parents)))
 	for _, parent := range e.Parents {
 		b = binary.AppendUvarint(b, e.Seq-parent)
@@ -30,38 +34,37 @@ func (ix *Index) Parents(dst []uint64, seq uint64) ([]uint64, error) {
 
 // readParents also returns the size of the whole note, which the row must have.
 func (ix *Index) readParents(dst []uint64, r *Row) (_ []uint64, size int, err error) {
-	var buffer [mostNumbers * binary.MaxVarintLen64]byte
-	var numbers [mostNumbers]uint64
-	b, err := ix.noteBytes(r.note, buffer[:])
-	if err != nil {
-		return dst, 0, err
+	const longest = mostNoteBytes + claim.MaxParents*binary.MaxVarintLen64
+	for room := make([]byte, mostNoteBytes); ; room = make([]byte, 8*len(room)) {
+		b, err := ix.noteBytes(r.note, room)
+		if err != nil {
+			return dst, 0, err
+		}
+		rest, err := readSparse(b, nil)
+		if err != nil {
+			return dst, 0, err
+		}
+		if all, rest, err := cutParents(dst, r, rest); err == nil || len(room) >= longest {
+			return all, len(b) - len(rest), err
+		}
 	}
-	rest, err := readNumbers(b, numbers[:r.noteNumbers()+1])
-	size, n := len(b)-len(rest), int(min(numbers[r.noteNumbers()], claim.MaxParents))
-	if err == nil && len(rest) < n*binary.MaxVarintLen64 {
-		b, err = ix.noteBytes(r.note, make([]byte, size+n*binary.MaxVarintLen64))
+}
+
+// cutParents undoes appendParents.
+func cutParents(dst []uint64, r *Row, b []byte) (_ []uint64, rest []byte, err error) {
+	if r.Kind == claim.Observe {
+		return dst, b, nil
 	}
-	if err != nil {
-		return dst, 0, err
+	var first [1]uint64
+	if b, err = readNumbers(b, first[:]); err != nil || r.Kind != claim.Derive {
+		return append(dst, backTo(r.Finding, r.Seq, first[0])), b, err
 	}
+	n := int(min(first[0], claim.MaxParents))
 	dst = slices.Grow(dst, n)[:len(dst)+n]
 	parents := dst[len(dst)-n:]
-	rest, err = readNumbers(b[size:], parents)
+	rest, err = readNumbers(b, parents)
 	for i := range parents {
 		parents[i] = r.Seq - parents[i]
 	}
-	return dst, len(b) - len(rest), err
-}
-
-// noteNumbers returns how many numbers the row's note has before its parents.
-func (r *Row) noteNumbers() int {
-	switch {
-	case r.Kind == claim.Relay:
-		return inheritanceNumbers
-	case r.Role == counting.Bystander:
-		return 1
-	case r.Starts():
-		return firstStepNumbers + int(bit(r.Concludes())+extraNumbers*bit(r.extended))
-	}
-	return stepNumbers + int(extraNumbers*bit(r.extended))
+	return dst, rest, err
 }

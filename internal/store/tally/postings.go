@@ -2,9 +2,10 @@ package tally
 
 import (
 	"cmp"
-	"encoding/binary"
 	"iter"
 	"math/bits"
+
+	"tallowreach.example/echomem/internal/index"
 )
 
 // listKind is a family of lists in the postings table.
@@ -16,41 +17,51 @@ const (
 	listOfSigners                     // the pages in which a group of enrolments has claims
 	listOfConclusions                 // an enrolment's; the value leads to the finding, and has the Trace
 	listOfRetractions                 // all the claims that Shake; the value has the signer, and leads to the finding
-	listOfTags                        // the claims of a large finding: see tagPosting
+	listOfTags                        // the claims of a large finding: see postTag
 	listOfRebirths                    // the epochs at which a finding's birth has moved; the value has the clock that it had before
 
 	// These fall.
 	listOfBlocks     // the catalogue's blocks
 	listOfVerdict    // those that have a verdictNumber
-	listOfOwnLevel   // the findings whose Own has reached a level
+	listOfOwnSize    // the findings whose Own has reached a size
 	listOfCitedLevel // the findings whose Cited has, after their first claim
 	listOfFirstLevel // the blocks with findings whose Cited had with their first claim; the value lists them
 )
 
-// A posting's key is its list's kind and number, and then a seq.
-const listPrefixSize = 1 + 8
-
-func appendPostingKey(key []byte, kind listKind, number, seq uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(key, byte(kind)), number), kind.flip(seq))
+// A posting's key is its list's kind and number, and then a seq. In listOfTags a tag comes between them.
+func (k listKind) appendKey(key []byte, number uint64) []byte {
+	return rising.append(append(key, byte(k)), number)
 }
 
-func (k listKind) flip(seq uint64) uint64 {
+func parsePostingKey(key []byte) (kind listKind, number, seq uint64) {
+	kind = listKind(key[0])
+	number, rest := rising.cut(key[1:])
+	seq, _ = kind.direction().cut(rest[TagSize*bit(kind == listOfTags):])
+	return kind, number, seq
+}
+
+func (k listKind) direction() direction {
 	if k >= listOfBlocks {
-		return ^seq
+		return falling
 	}
-	return seq
+	return rising
 }
 
 func (w *Writer) post(kind listKind, number, seq uint64, value []byte) {
-	w.scratch = appendPostingKey(w.scratch[:0], kind, number, seq)
+	w.scratch = kind.direction().append(kind.appendKey(w.scratch[:0], number), seq)
 	w.postings.Put(w.scratch, value)
 }
 
 // eachPosting calls fn for the entries of a list from a seq on, until it returns false.
 func (ix *Index) eachPosting(kind listKind, number, from uint64, fn func(seq uint64, value []byte) bool) error {
-	low, high := appendPostingKey(nil, kind, number, from), appendPostingKey(nil, kind, number+1, 0)[:listPrefixSize]
-	return ix.postings.Scan(low, high, func(key, value []byte) bool {
-		return fn(kind.flip(binary.BigEndian.Uint64(key[listPrefixSize:])), value)
+	return eachAfter(ix.postings, kind.appendKey(nil, number), kind.direction(), from, fn)
+}
+
+// eachAfter calls fn for the entries whose keys are a prefix and a seq, from one on, until it returns false.
+func eachAfter(table *index.Table, prefix []byte, d direction, from uint64, fn func(seq uint64, value []byte) bool) error {
+	return table.Scan(d.append(prefix, from), endOfPrefix(prefix), func(key, value []byte) bool {
+		seq, _ := d.cut(key[len(prefix):])
+		return fn(seq, value)
 	})
 }
 
@@ -73,9 +84,10 @@ func LevelTop(level int) int {
 }
 
 // postLevels enters a finding in the list of each level that it has newly reached.
+// A step adds at most one to Own, so each size of that can have a list. Cited may grow by thousands.
 func (w *Writer) postLevels(finding uint64, before, after *Sum) {
-	for l := Level(int(before.Own.Size)) + 1; l <= Level(int(after.Own.Size)); l++ {
-		w.post(listOfOwnLevel, uint64(l), finding, nil)
+	if after.Own.Size > max(before.Own.Size, 1) {
+		w.post(listOfOwnSize, uint64(after.Own.Size), finding, nil)
 	}
 	for l := Level(int(before.Cited.Size)) + 1; l <= Level(int(after.Cited.Size)); l++ {
 		w.post(listOfCitedLevel, uint64(l), finding, nil)
@@ -89,7 +101,7 @@ type Falling func(from uint64, fn func(finding uint64) bool) error
 func (ix *Index) Reaching(count, cited int) Falling {
 	switch {
 	case Level(count) > 0:
-		return ix.posted(listOfOwnLevel, Level(count))
+		return ix.posted(listOfOwnSize, count)
 	case Level(cited) > 0:
 		return either(ix.startedAt(Level(cited)), ix.posted(listOfCitedLevel, Level(cited)))
 	}

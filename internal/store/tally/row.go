@@ -53,60 +53,90 @@ func (r *Row) MayHaveBuiltAt() bool { return r.extended && r.Kind == claim.Obser
 // Shakes reports whether the claim may withdraw observations that came before it, and so the conclusions on them.
 func (r *Row) Shakes() bool { return r.Role == counting.Retraction || r.spends }
 
-// Where a row's fields lie. A seq or a reference has 56 bits, which at a million
-// claims a second last for over ten years of a thousand bytes of notes each.
+// Where a row's fields lie. A reference has 56 bits, and a distance between seqs 48. At a million
+// claims a second, with 250 bytes of notes each, they last for nine years.
 const (
-	atOrigins, atAnchor, atFinding, atLink, atNote = 0, 7, 14, 21, 28
-	atAt, atSigner, atSize, atFlags, atTopOfAt     = 35, 42, 46, 50, 51
-	rowSize                                        = 52
+	atFew, atSet, atAnchor, atRoot, atFinding, atLink = 0, 7, 14, 21, 27, 33
+	atNote, atAt, atSigner, atSize, atFlags           = 39, 46, 53, 57, 61
+	atTopOfAt, rowSize                                = 63, 64
 )
 
-// rowFields splits the origins, whose reference may be a few enrolments end to end.
-var rowFields = []int{2, 2, 3, 7, 7, 7, 7, 7, 4, 4, 2}
+var rowFields = []int{7, 7, 7, 6, 6, 6, 7, 7, 4, 4, 3}
 
-// rawRow is a Row as it is stored. So that it packs well, seqs are distances back,
-// and what an observation that starts a finding would have in a field is 0.
+// rawRow is a Row as it is stored. So that it packs well, seqs are distances back, what is usual is 0, and a field holds
+// one sort of number. Origins are a few enrolments or else a set's record, and an anchor is one root or else a record.
 type rawRow [rowSize]byte
 
-func (b *rawRow) field(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) & (1<<56 - 1) }
+func (b *rawRow) field(at, size int) uint64 {
+	return binary.LittleEndian.Uint64(b[at:]) & (1<<(8*size) - 1)
+}
+
+// put overwrites the start of the next field.
+func (b *rawRow) put(at int, value uint64) { binary.LittleEndian.PutUint64(b[at:], value) }
 
 func (b *rawRow) signer() uint32 { return binary.LittleEndian.Uint32(b[atSigner:]) }
 
 func (b *rawRow) kind() claim.Kind { return claim.Kind(b[atFlags] & 7) }
 
-func (b *rawRow) finding(seq uint64) uint64 { return seq - b.field(atFinding) }
+func (b *rawRow) finding(seq uint64) uint64 { return seq - b.field(atFinding, 6) }
 
-func (b *rawRow) decode(seq uint64, r *Row) {
-	r.Seq, r.Finding, r.link, r.note = seq, b.finding(seq), b.field(atLink), noteRef(b.field(atNote))
-	if !r.Starts() {
-		r.link = seq - r.link
+// newestLeast turns half a lineage reference about, and back, since most are recent and a page packs best what is near its least.
+func newestLeast(half uint64) uint64 { return (half - 1) ^ (1<<32 - 1) + 1 }
+
+var usualRole = [8]counting.Role{claim.Observe: counting.Own, claim.Relay: counting.Bystander, claim.Derive: counting.Borrowed}
+
+// usualRoot returns what a row with one root is likely to have.
+func (r *Row) usualRoot() uint64 {
+	if r.Kind == claim.Observe {
+		return r.Seq
 	}
-	r.oldest = 0
-	r.At, r.Signer = b.field(atAt)|uint64(b[atTopOfAt]&127)<<56, b.signer()
-	root := lineage.Root(seq, r.Signer)
-	r.Origins = lineage.Origins{Ref: b.field(atOrigins) ^ root.Origins.Ref, Size: binary.LittleEndian.Uint32(b[atSize:]) ^ root.Origins.Size}
-	r.Anchor = root.Anchor ^ lineage.Anchor(b.field(atAnchor))
-	flags := b[atFlags]
-	r.Kind, r.Role, r.hasRun = b.kind(), counting.Role(flags>>4&7), flags>>7 == 1
-	r.extended, r.spends = flags&8 != 0, b[atTopOfAt]>>7 == 1
+	return r.Finding
 }
 
-func (b *rawRow) encode(r *Row) {
-	root, link := lineage.Root(r.Seq, r.Signer), r.link
-	if !r.Starts() {
-		link = r.Seq - link
+func (b *rawRow) decode(seq uint64, r *Row) {
+	flags := binary.LittleEndian.Uint16(b[atFlags:])
+	*r = Row{
+		Seq: seq, Finding: b.finding(seq), link: b.field(atLink, 6), note: noteRef(b.field(atNote, 7)),
+		At: b.field(atAt, 7) | uint64(b[atTopOfAt])<<56, Signer: b.signer(),
+		Kind: b.kind(), hasRun: flags&8 != 0, extended: flags&16 != 0, Role: counting.Role(flags>>5&7) ^ usualRole[b.kind()], spends: flags>>8 != 0,
 	}
-	// Each of these overwrites the spare byte of the one before.
-	binary.LittleEndian.PutUint64(b[atOrigins:], r.Origins.Ref^root.Origins.Ref)
-	binary.LittleEndian.PutUint64(b[atAnchor:], uint64(r.Anchor^root.Anchor))
-	binary.LittleEndian.PutUint64(b[atFinding:], r.Seq-r.Finding)
-	binary.LittleEndian.PutUint64(b[atLink:], link)
-	binary.LittleEndian.PutUint64(b[atNote:], uint64(r.note))
-	binary.LittleEndian.PutUint64(b[atAt:], r.At)
-	binary.LittleEndian.PutUint32(b[atSigner:], r.Signer)
-	binary.LittleEndian.PutUint32(b[atSize:], r.Origins.Size^root.Origins.Size)
-	b[atFlags] = byte(r.Kind) | byte(bit(r.extended))<<3 | byte(r.Role)<<4 | byte(bit(r.hasRun))<<7
-	b[atTopOfAt] = byte(r.At>>56) | byte(bit(r.spends))<<7
+	if !r.Starts() {
+		r.link = backTo(r.Finding, seq, r.link)
+	}
+	r.Summary = lineage.Root(backTo(r.usualRoot(), seq, b.field(atRoot, 6)), r.Signer)
+	r.Origins = lineage.Origins{Ref: r.Origins.Ref ^ b.field(atFew, 7)<<1, Size: binary.LittleEndian.Uint32(b[atSize:]) + 1}
+	if set := b.field(atSet, 7); set != 0 {
+		r.Origins.Ref = newestLeast(set) << 1
+	}
+	if anchor := b.field(atAnchor, 7); anchor != 0 {
+		r.Anchor = lineage.Anchor(newestLeast(anchor) << 1)
+	}
+}
+
+// encode fills a rawRow that is all 0.
+func (b *rawRow) encode(r *Row) {
+	if r.Origins.HasRecord() {
+		b.put(atSet, newestLeast(r.Origins.Ref>>1))
+	} else {
+		b.put(atFew, (r.Origins.Ref^lineage.One(r.Signer).Ref)>>1)
+	}
+	if root, one := r.Anchor.OnlyRoot(); one {
+		b.put(atRoot, back(r.usualRoot(), r.Seq, root))
+	} else {
+		b.put(atAnchor, newestLeast(uint64(r.Anchor)>>1))
+	}
+	b.put(atFinding, r.Seq-r.Finding)
+	if r.Starts() {
+		b.put(atLink, r.link)
+	} else {
+		b.put(atLink, back(r.Finding, r.Seq, r.link))
+	}
+	b.put(atNote, uint64(r.note))
+	b.put(atAt, r.At)
+	b.put(atSigner, uint64(r.Signer)|uint64(r.Origins.Size-1)<<32)
+	flags := uint64(r.Kind) | bit(r.hasRun)<<3 | bit(r.extended)<<4 | uint64(r.Role^usualRole[r.Kind])<<5 | bit(r.spends)<<8
+	binary.LittleEndian.PutUint16(b[atFlags:], uint16(flags))
+	b[atTopOfAt] = byte(r.At >> 56)
 }
 
 // Row returns the row of a claim.

@@ -83,25 +83,19 @@ func (s *Step) hasExtras() bool {
 	return s.Timed || s.ReportRef != 0 || s.KeyRef != 0 || s.BuiltAt != 0
 }
 
-func (s *Step) appendExtras(b []byte) []byte {
-	switch {
-	case s.Timed:
-		return appendNumbers(b, s.OwnTime-s.At, s.Seq-s.Parent, 0)
-	case s.hasExtras():
-		return appendNumbers(b, uint64(s.ReportRef), uint64(s.KeyRef), s.BuiltAt)
+func (s *Step) extras() [3]uint64 {
+	if s.Timed {
+		return [...]uint64{s.OwnTime - s.At, s.Seq - s.Parent, 0}
 	}
-	return b
+	return [...]uint64{uint64(s.ReportRef), uint64(s.KeyRef), s.BuiltAt}
 }
 
-// setExtras undoes appendExtras, in a step that has its row's fields. n is empty if it has none.
+// setExtras undoes extras, in a step that has its row's fields.
 func (s *Step) setExtras(n []uint64) {
-	s.ReportRef, s.KeyRef = 0, 0
-	switch {
-	case len(n) == 0:
-	case s.Role == counting.Retraction:
-		s.Timed, s.OwnTime, s.Parent = true, s.At+n[0], s.Seq-n[1]
-	default:
+	if s.Role != counting.Retraction {
 		s.ReportRef, s.KeyRef, s.BuiltAt = DigestRef(n[0]), DigestRef(n[1]), n[2]
+	} else if n[1] != 0 {
+		s.Timed, s.OwnTime, s.Parent = true, s.At+n[0], s.Seq-n[1]
 	}
 }
 
@@ -146,49 +140,90 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 	return nil
 }
 
-// A finding's first step has one more number if it is a conclusion. Any extras come after the rest.
-const firstStepNumbers, stepNumbers, extraNumbers = 2, 14, 3
+// stepNumbers is what a step's row cannot tell: numbers of its own, and then of its Sum unless it is the first.
+type stepNumbers [ownNumbers + sumNumbers]uint64
 
-// appendStep stores what the step's row cannot tell. For an observation that starts a finding and has no run, that is nothing.
-func (w *Writer) appendStep(s *Step) noteRef {
-	if s.Steps > 1 {
-		return w.endNote(s.appendNumbers(w.scratch[:0]))
-	}
-	if s.Text == 0 && len(w.entry.Parents) == 0 && s.Clock == s.At && !s.hasExtras() {
+const ownNumbers, sumNumbers = 6, 11
+
+// appendStep stores a step's note. An observation that starts a finding and has no run needs none.
+func (w *Writer) appendStep(finding uint64, s *Step) noteRef {
+	if s.Seq == finding && s.Text == 0 && len(w.entry.Parents) == 0 && s.Clock == s.At && !s.hasExtras() {
 		return 0
 	}
-	b := appendNumbers(w.scratch[:0], uint64(s.Text), s.Clock-s.At)
-	if s.Trace != 0 {
-		b = appendNumbers(b, s.detail())
+	n := s.appendOwn(new(stepNumbers)[:0])
+	if s.Seq != finding {
+		n = s.appendSum(n, finding)
 	}
-	return w.endNote(s.appendExtras(b))
+	return w.appendNote(finding, n...)
 }
 
-// appendNumbers appends what the row of a later step cannot tell.
-func (s *Step) appendNumbers(b []byte) []byte {
-	first, last := s.First.At, s.Last.At
-	if s.Own.Size > 0 { // mostly a few bytes, or 0
-		first, last = first^s.At, last^s.At
-	}
-	return s.appendExtras(appendNumbers(b,
-		uint64(s.Text), s.Clock-s.At, s.Seq-s.Previous, s.detail(), s.Steps<<3|bit(s.Conclusions)<<2|bit(s.Shared)<<1|bit(s.Irregular),
-		s.Own.Ref, uint64(s.Own.Size), s.Cited.Ref^s.Own.Ref, uint64(s.Cited.Size), s.Seq-s.Grown,
-		first, uint64(s.First.By), last, uint64(s.Last.By^s.Enrolment),
-	))
+// appendOwn appends the step's own numbers.
+func (s *Step) appendOwn(n []uint64) []uint64 {
+	extras := s.extras()
+	return append(append(n, uint64(s.Text), s.Clock-s.At, s.detail()), extras[:]...)
 }
 
-// setNumbers undoes appendNumbers, in a step that has its row's fields.
-func (s *Step) setNumbers(n []uint64) {
-	s.setExtras(n[stepNumbers:])
-	s.Text, s.Clock, s.Previous = RunRef(n[0]), s.At+n[1], s.Seq-n[2]
-	setDetail(&s.Claim, n[3])
+// appendSum appends those of a later step's Sum. Whatever is usual is 0.
+func (s *Step) appendSum(n []uint64, finding uint64) []uint64 {
+	now, first, last, grown := Moment{s.At, s.Enrolment}, s.First, s.Last, uint64(0)
+	if s.Own.Size == 0 {
+		first = now
+	}
+	if s.Last == s.First {
+		last = now
+	}
+	if s.Grown != s.Seq {
+		grown = 1 + back(finding, s.Seq, s.Grown)
+	}
+	n = append(n,
+		back(finding, s.Seq, s.Previous), grown, (s.Steps-2)<<4|bit(s.Last == s.First)<<3|bit(s.Conclusions)<<2|bit(s.Shared)<<1|bit(s.Irregular),
+		zigzag(now.At-first.At), uint64(now.By^first.By), zigzag(now.At-last.At), uint64(now.By^last.By),
+	)
+	return appendOrigins(appendOrigins(n, s.Own, lineage.Two(s.First.By, s.Last.By)), s.Cited, s.Own)
+}
+
+func appendOrigins(n []uint64, set, usual lineage.Origins) []uint64 {
+	if set == usual {
+		return append(n, 0, 0)
+	}
+	return append(n, set.Ref^nearRef(usual), uint64(set.Size)+1)
+}
+
+// nearRef returns a reference near which that of a larger set is likely to lie.
+func nearRef(set lineage.Origins) uint64 { return set.Ref * bit(set.HasRecord()) }
+
+// originsIn undoes appendOrigins.
+func originsIn(n []uint64, usual lineage.Origins) lineage.Origins {
+	if n[1] == 0 {
+		return usual
+	}
+	return lineage.Origins{Ref: n[0] ^ nearRef(usual), Size: uint32(n[1] - 1)}
+}
+
+// setOwn undoes appendOwn, in a step that has its row's fields alone.
+func (s *Step) setOwn(n []uint64) {
+	s.Text, s.Clock = RunRef(n[0]), s.At+n[1]
+	setDetail(&s.Claim, n[2])
+	s.setExtras(n[3:])
+}
+
+// setSum undoes appendSum.
+func (s *Step) setSum(finding uint64, n []uint64) {
+	s.Previous = backTo(finding, s.Seq, n[0])
 	s.Sum = Sum{
-		Steps: n[4] >> 3, Conclusions: n[4]&4 != 0, Shared: n[4]&2 != 0, Irregular: n[4]&1 != 0, Grown: s.Seq - n[9],
-		Own: lineage.Origins{Ref: n[5], Size: uint32(n[6])}, Cited: lineage.Origins{Ref: n[7] ^ n[5], Size: uint32(n[8])},
-		First: Moment{n[10], uint32(n[11])}, Last: Moment{n[12], uint32(n[13]) ^ s.Enrolment},
+		Grown: s.Seq, Steps: n[2]>>4 + 2, Conclusions: n[2]&4 != 0, Shared: n[2]&2 != 0, Irregular: n[2]&1 != 0,
+		First: Moment{s.At - unzigzag(n[3]), s.Enrolment ^ uint32(n[4])}, Last: Moment{s.At - unzigzag(n[5]), s.Enrolment ^ uint32(n[6])},
 	}
-	if s.Own.Size > 0 {
-		s.First.At, s.Last.At = s.First.At^s.At, s.Last.At^s.At
+	if n[1] != 0 {
+		s.Grown = backTo(finding, s.Seq, n[1]-1)
+	}
+	if n[2]&8 != 0 {
+		s.Last = s.First
+	}
+	s.Own = originsIn(n[7:], lineage.Two(s.First.By, s.Last.By))
+	s.Cited = originsIn(n[9:], s.Own)
+	if s.Own.Size == 0 {
+		s.First, s.Last = Moment{}, Moment{}
 	}
 }
 
@@ -198,12 +233,18 @@ func (r *Row) claim() counting.Claim {
 
 // StepOf returns the step of a claim that is no Bystander.
 func (ix *Index) StepOf(r *Row) (s Step, err error) {
-	var room [stepNumbers + extraNumbers]uint64
-	n := room[:r.noteNumbers()]
+	var n stepNumbers
 	if r.note != 0 {
-		err = ix.readNote(r.note, n)
+		err = ix.readNote(r.note, n[:])
 	}
-	s.set(r, n)
+	s.Claim = r.claim()
+	s.setOwn(n[:])
+	if r.Starts() {
+		s.topic = Topic(r.link)
+		s.start(r.Origins)
+	} else {
+		s.setSum(r.Finding, n[ownNumbers:])
+	}
 	return s, err
 }
 
@@ -214,22 +255,6 @@ func (ix *Index) Tested(r *Row) (uint64, error) {
 	}
 	s, err := ix.StepOf(r)
 	return s.Tested(), err
-}
-
-// set makes s the step of a row, given the numbers of its note.
-func (s *Step) set(r *Row, n []uint64) {
-	s.Claim = r.claim()
-	if !r.Starts() {
-		s.setNumbers(n)
-		return
-	}
-	s.Text, s.Clock, s.topic = RunRef(n[0]), s.At+n[1], Topic(r.link)
-	n = n[firstStepNumbers:]
-	if r.Concludes() {
-		s.Trace, n = counting.Trace(n[0]), n[1:]
-	}
-	s.setExtras(n)
-	s.start(r.Origins)
 }
 
 // Step is StepOf for a seq.

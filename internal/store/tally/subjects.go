@@ -50,44 +50,60 @@ func isTrimmedASCII(s string) bool {
 
 // A subject's key is its filed spelling with one added to each byte, a 0, and then
 // the finding, newest first. UTF-8 has no byte 255, so this keeps the order.
-func shifted(filed []byte) []byte {
-	rest := filed
+func shifted(filed []byte) []byte { return addToEach(filed, 1) }
+
+func appendUnshifted(b, shifted []byte) []byte {
+	b = append(b, shifted...)
+	addToEach(b[len(b)-len(shifted):], -1)
+	return b
+}
+
+// addToEach changes each byte in place. None may wrap around.
+func addToEach(b []byte, n int8) []byte {
+	rest := b
 	for ; len(rest) >= 8; rest = rest[8:] {
-		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)+ones)
+		binary.LittleEndian.PutUint64(rest, binary.LittleEndian.Uint64(rest)+uint64(n)*ones)
 	}
 	for i := range rest {
-		rest[i]++
+		rest[i] += byte(n)
 	}
-	return filed
+	return b
 }
 
-func appendKeyEnd(key []byte, finding uint64) []byte { return appendFalling(append(key, 0), finding) }
+func appendKeyEnd(key []byte, finding uint64) []byte { return falling.append(append(key, 0), finding) }
 
-func findingOfSubjectKey(key []byte) uint64 { return lastFalling(key) }
+func findingOfSubjectKey(key []byte) uint64 {
+	finding, _ := falling.cut(key[bytes.IndexByte(key, 0)+1:])
+	return finding
+}
 
-// filing is a new finding's entry in the catalogue, its Topic, whether its subject is filed as it
-// was signed, and its subject's key but for the finding itself.
+// filing is a new finding's Topic, its verdictNumber (4 bytes), whether its subject is filed as it was signed (1),
+// the length of its folded subject (2), that subject, and its subject's key but for the finding itself.
 type filing []byte
 
+const filingHeader = topicSize + 4 + 1 + 2
+
 func appendFiling(b []byte, c *claim.Claim) filing {
-	filed, start := appendFiled(make([]byte, 0, 256), c.Subject), len(b)
-	b = appendListed(b, filed, c.Verdict)
-	b = binary.BigEndian.AppendUint32(b, uint32(topicOfFolded(Listed(b[start:]).Subject())))
-	b = append(b, byte(bit(string(filed) == c.Subject)))
-	return append(b, shifted(filed)...)
+	filed := appendFiled(make([]byte, 0, 256), c.Subject)
+	folded := AppendFolded(make([]byte, 0, 256), filed)
+	b = binary.LittleEndian.AppendUint32(topicOfFolded(folded).append(b), verdictNumber(c.Verdict))
+	b = binary.LittleEndian.AppendUint16(append(b, byte(bit(string(filed) == c.Subject))), uint16(len(folded)))
+	return append(append(b, folded...), shifted(filed)...)
 }
 
-func (f filing) topic() Topic { return Topic(binary.BigEndian.Uint32(f[sizeOfListed(f):])) }
+func (f filing) topic() Topic { return topicIn(f) }
 
-func (f filing) asSigned() bool { return f[sizeOfListed(f)+4] == 1 }
+func (f filing) verdict() uint32 { return binary.LittleEndian.Uint32(f[topicSize:]) }
+
+func (f filing) asSigned() bool { return f[topicSize+4] == 1 }
 
 // file makes a new finding findable by its subject, its verdict and the level of its Cited.
-func (w *Writer) file(f filing, first *Step, c *claim.Claim) {
-	size := sizeOfListed(f)
-	w.list(Listed(f[:size]), first.Seq, Level(int(first.Cited.Size)))
-	key := appendKeyEnd(append(w.scratch[:0], f[size+5:]...), first.Seq)
-	w.scratch = appendFirstCard(key, f, first, c)
+func (w *Writer) file(f filing, first *Step, c *claim.Claim) error {
+	keyAt := filingHeader + int(binary.LittleEndian.Uint16(f[filingHeader-2:]))
+	key := appendKeyEnd(append(w.scratch[:0], f[keyAt:]...), first.Seq)
+	w.scratch = w.base.appendFirstCard(key, f, first, c)
 	w.subjects.Put(w.scratch[:len(key)], w.scratch[len(key):])
+	return w.list(first.Seq, f.verdict(), f[filingHeader:keyAt], Level(int(first.Cited.Size)))
 }
 
 // VerdictTag is a byte of a verdict's number. Findings whose tags differ have different verdicts.
@@ -102,17 +118,20 @@ func endOfPrefix(prefix []byte) []byte {
 }
 
 // SubjectEntry is a finding in the table of subjects. It is valid during the call that gives it.
-type SubjectEntry struct{ key, card []byte }
+type SubjectEntry struct {
+	key, card []byte
+	base      timeBase
+}
 
 // Finding returns the entry's finding.
 func (e SubjectEntry) Finding() uint64 { return findingOfSubjectKey(e.key) }
 
 // Clone returns an entry that stays valid.
 func (e SubjectEntry) Clone() SubjectEntry {
-	return SubjectEntry{slices.Clone(e.key), slices.Clone(e.card)}
+	return SubjectEntry{slices.Clone(e.key), slices.Clone(e.card), e.base}
 }
 
-func (e SubjectEntry) shifted() []byte { return e.key[:max(len(e.key)-1-seqSize, 0)] }
+func (e SubjectEntry) shifted() []byte { return e.key[:max(bytes.IndexByte(e.key, 0), 0)] }
 
 // SameSubject reports whether two entries are filed alike.
 func (e SubjectEntry) SameSubject(other SubjectEntry) bool {
@@ -120,13 +139,7 @@ func (e SubjectEntry) SameSubject(other SubjectEntry) bool {
 }
 
 // Filed returns the entry's filed subject.
-func (e SubjectEntry) Filed() string {
-	filed := slices.Clone(e.shifted())
-	for i := range filed {
-		filed[i]--
-	}
-	return string(filed)
-}
+func (e SubjectEntry) Filed() string { return string(appendUnshifted(nil, e.shifted())) }
 
 // IsZero reports whether this is no entry.
 func (e SubjectEntry) IsZero() bool { return e.key == nil }
@@ -136,7 +149,7 @@ func (e SubjectEntry) Statement(finding uint64) (c Card) {
 	if e.IsZero() || e.Finding() != finding {
 		return c
 	}
-	if c.readFirst(e.Filed(), finding, e.card) != nil {
+	if c.readFirst(e.base, e.Filed(), finding, e.card) != nil {
 		return Card{}
 	}
 	c.Whole = false
@@ -154,7 +167,7 @@ func (ix *Index) EachWithPrefix(filed, first string, fn func(SubjectEntry) bool)
 	if bytes.Compare(from, end) >= 0 {
 		return nil
 	}
-	return ix.subjects.Scan(from, end, func(key, value []byte) bool { return fn(SubjectEntry{key, value}) })
+	return ix.subjects.Scan(from, end, func(key, value []byte) bool { return fn(SubjectEntry{key, value, ix.base}) })
 }
 
 // otherCases returns the spellings, among them all filed subjects, that differ from this one only in letter case.

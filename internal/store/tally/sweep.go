@@ -99,39 +99,16 @@ func link(c *counting.Linked, r *Row, notes []byte) (err error) {
 	if r.note == 0 {
 		return nil
 	}
-	var n [stepNumbers + extraNumbers]uint64
-	note, unread := notes[min(r.note.offset(), uint64(len(notes))):], r.noteNumbers()
-	if r.extended {
-		var s Step
-		note, err = readNumbers(note, n[:unread])
-		s.set(r, n[:unread])
-		c.Claim, c.Text, c.Keyed, unread = s.Claim, uint64(s.Text), s.KeyRef != 0, 0
-	} else if r.Role != counting.Bystander {
-		const needed = 4
-		note, err = readNumbers(note, n[:min(unread, needed)])
-		c.Text, c.Clock, unread = n[0], r.At+n[1], unread-min(unread, needed)
-		setDetail(&c.Claim, n[3-bit(r.Starts())])
-	}
-	if err != nil || r.Kind == claim.Observe {
+	var n stepNumbers
+	rest, err := readSparse(notes[min(r.note.offset(), uint64(len(notes))):], n[:])
+	if err != nil {
 		return err
 	}
-	if note, err = readNumbers(skipNumbers(note, unread), n[:1]); err != nil {
-		return err
+	if r.Role != counting.Bystander {
+		s := Step{Claim: c.Claim}
+		s.setOwn(n[:])
+		c.Claim, c.Text, c.Keyed = s.Claim, uint64(s.Text), s.KeyRef != 0
 	}
-	parents := int(min(n[0], claim.MaxParents))
-	c.Parents = slices.Grow(c.Parents, parents)[:parents]
-	_, err = readNumbers(note, c.Parents)
-	for i, distance := range c.Parents {
-		c.Parents[i] = r.Seq - distance
-	}
+	c.Parents, _, err = cutParents(c.Parents, r, rest)
 	return err
-}
-
-// skipNumbers returns what follows so many numbers, or nothing if there are fewer.
-func skipNumbers(b []byte, n int) []byte {
-	at := 0
-	for ; n > 0 && at < len(b); at++ {
-		n -= int(^b[at] >> 7)
-	}
-	return b[at:]
 }

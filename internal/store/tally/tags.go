@@ -43,19 +43,19 @@ func (ix *Index) EachTagged(tag [TagSize]byte, fn func(seq uint64) bool) error {
 	})
 }
 
-// Past so many of a finding's claims, each is posted under its tag, whose two bytes fill up the list's number and the seq.
+// Past so many of a finding's claims, each is posted under its tag.
 const mostUntagged = 63
 
-func tagPosting(finding uint64, tag [TagSize]byte) (number, first uint64) {
-	return finding<<8 | uint64(tag[0]), uint64(tag[1]) << (8 * seqSize)
+func appendTagList(key []byte, finding uint64, tag []byte) []byte {
+	return append(listOfTags.appendKey(key, finding), tag[:TagSize]...)
 }
 
 // postTag is for the claim in hand, which has joined the finding whose head is h.
 func (w *Writer) postTag(r *Row, h *Head) {
 	hash := w.entry.ID.Hash()
 	if h.Claims > mostUntagged {
-		number, first := tagPosting(r.Finding, [TagSize]byte(hash[:]))
-		w.post(listOfTags, number, first|r.Seq, nil)
+		w.scratch = rising.append(appendTagList(w.scratch[:0], r.Finding, hash[:]), r.Seq)
+		w.postings.Put(w.scratch, nil)
 	}
 }
 
@@ -71,9 +71,7 @@ func (ix *Index) EachTaggedIn(finding uint64, tag [TagSize]byte, fn func(seq uin
 	if err = cmp.Or(err, walkErr); err != nil || !more || read < mostUntagged {
 		return err
 	}
-	number, first := tagPosting(finding, tag)
-	return ix.eachPosting(listOfTags, number, first, func(key uint64, _ []byte) bool {
-		seq := key & mostSeq
-		return key-seq == first && (ix.held.WasDropped(seq) || fn(seq))
+	return eachAfter(ix.postings, appendTagList(nil, finding, tag[:]), rising, 0, func(seq uint64, _ []byte) bool {
+		return ix.held.WasDropped(seq) || fn(seq)
 	})
 }

@@ -58,49 +58,64 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 	case "subjects":
 		return index.Unless(func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) })
 	case "births":
-		return index.Unless(func(key, _ []byte) bool { return dead(lastFalling(key)) })
+		return index.Unless(func(key, _ []byte) bool { return dead(parseBirth(key).Finding) })
 	case "cards":
 		return index.Unless(func(key, _ []byte) bool {
 			finding, step := parseCardKey(key)
 			return ix.held.WasDropped(finding) || step != ofBystander && ix.held.WasDropped(step)
 		})
 	case "catalogue":
-		return func(_, value []byte) ([]byte, bool) {
-			rest = rest[:0]
-			for l := range Block(value).All {
-				if !dead(l.Finding()) {
-					rest = append(rest, l...)
-				}
-			}
-			return rest, len(rest) > 0
-		}
+		return catalogueSifter(dead)
+	case "filters":
+		return index.Unless(ix.mostlyDropped)
 	case "postings":
 		living, err := ix.livingBlocks(dead)
 		if err != nil {
 			return nil
 		}
 		return func(key, value []byte) (_ []byte, lives bool) {
-			kind := listKind(key[0])
-			seq := kind.flip(binary.BigEndian.Uint64(key[listPrefixSize:]))
+			kind, number, seq := parsePostingKey(key)
 			switch kind {
-			case listOfMarks, listOfConclusions, listOfRetractions:
+			case listOfMarks, listOfConclusions, listOfRetractions, listOfTags:
 				return value, !ix.held.WasDropped(seq)
-			case listOfTags:
-				return value, !ix.held.WasDropped(seq & mostSeq)
 			case listOfRebirths:
-				return value, !dead(binary.BigEndian.Uint64(key[1:]))
+				return value, !dead(number)
 			case listOfSigners:
 				rest, lives = appendPlaces(rest[:0], seq, value, ix.held.WasDropped)
 				return rest, lives
 			case listOfFirstLevel:
 				return value, slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
 			case listOfBlocks, listOfVerdict:
-				return value, !ix.held.WasDropped(seq) || !ix.Closed(seq) || living.mayHave(listedBlock{kind, binary.BigEndian.Uint64(key[1:]), seq})
+				return value, !ix.held.WasDropped(seq) || !ix.closed(seq) || living.mayHave(listedBlock{kind, number, seq})
 			}
 			return value, !dead(seq)
 		}
 	}
 	return nil
+}
+
+// catalogueSifter takes the dead findings out of each block. It leaves a malformed one for a reader to find.
+func catalogueSifter(dead func(finding uint64) bool) index.Sifter {
+	var room BlockRoom
+	var rest Block
+	return func(key, value []byte) ([]byte, bool) {
+		b, err := parseStored(seqOfKey(key), value)
+		lost := false
+		for finding := range b.verdicts {
+			lost = lost || dead(finding)
+		}
+		if err != nil || !lost || b.expand(&room) != nil {
+			return value, true
+		}
+		rest = Block{b.first, b.first, rest.entries[:0], rest.subjects[:0]}
+		b.Each(func(finding uint64, verdict uint32, folded []byte) {
+			if !dead(finding) {
+				rest.add(finding, verdict, folded)
+			}
+		})
+		room.stored = rest.appendStored(room.stored[:0])
+		return room.stored, !rest.empty()
+	}
 }
 
 // appendPlaces appends a page's posting without some of its claims, and reports whether any is left.
@@ -145,12 +160,13 @@ func (f blockFilter) mayHave(b listedBlock) bool { at, mask := f.bit(b); return 
 // livingBlocks returns the postings that lead to a living finding, among the closed blocks that may have lost some. The
 // postings are in order of verdict, so looking each up would read the catalogue at random, and many times over.
 func (ix *Index) livingBlocks(dead func(finding uint64) bool) (blockFilter, error) {
-	f := blockFilter{maphash.MakeSeed(), make([]byte, MostBlock+ix.held.HeldBefore(ix.held.Whole)/2)}
+	f := blockFilter{maphash.MakeSeed(), make([]byte, mostBlock+ix.held.HeldBefore(ix.held.Whole)/2)}
 	return f, ix.catalogue.Scan(nil, seqKey(nil, ix.held.Whole), func(key, value []byte) bool {
 		block, lives := seqOfKey(key), false
-		for l := range Block(value).All {
-			if !dead(l.Finding()) {
-				f.add(listedBlock{listOfVerdict, uint64(l.verdict()), block})
+		b, _ := parseStored(block, value) // a malformed one lists nothing
+		for finding, verdict := range b.verdicts {
+			if !dead(finding) {
+				f.add(listedBlock{listOfVerdict, uint64(verdict), block})
 				lives = true
 			}
 		}

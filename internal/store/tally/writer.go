@@ -38,6 +38,7 @@ type Writer struct {
 	Meter        Meter
 	signers      signerTable
 	findingCount uint64
+	shelf        []uint64 // the closed blocks that have no filters yet
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
 
@@ -67,17 +68,24 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	if len(meta) == 0 {
 		w.salt = salt{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()}
 	} else {
-		n := make([]uint64, 2+2*len(w.signers.ids))
+		n := make([]uint64, 3+2*len(w.signers.ids))
 		tail, err := readNumbers(meta, w.salt[:])
 		if err == nil {
 			tail, err = readNumbers(tail, n)
 		}
+		if err == nil {
+			w.shelf = make([]uint64, n[2]%shelfBlocks)
+			tail, err = readNumbers(tail, w.shelf)
+		}
+		if err == nil {
+			w.tail, err = parseOpenBlock(tail)
+		}
 		if err != nil {
 			return nil, err
 		}
-		w.findingCount, w.base, w.tail = n[0], timeBase(n[1]), append(Block(nil), tail...)
+		w.findingCount, w.base = n[0], timeBase(n[1])
 		for i := range w.signers.ids {
-			claims, bytes := n[2+2*i], n[3+2*i]
+			claims, bytes := n[3+2*i], n[4+2*i]
 			w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes})
 			if claims&1 == 1 {
 				w.signers.retracted.Add(uint32(i))
@@ -91,9 +99,9 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 }
 
 // Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, for each
-// enrolment its usage and whether it has retracted, and the catalogue's last block.
+// enrolment its usage and whether it has retracted, and the catalogue's last shelf and block.
 func (w *Writer) Meta() []byte {
-	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base))
+	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base), uint64(len(w.shelf)))
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
@@ -102,7 +110,7 @@ func (w *Writer) Meta() []byte {
 			w.lastRuns[i][j].text = last.text[:0]
 		}
 	}
-	return append(b, w.tail...)
+	return w.tail.appendTo(appendNumbers(b, w.shelf...))
 }
 
 // State returns the state that goes with the writes so far.

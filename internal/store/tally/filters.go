@@ -1,0 +1,119 @@
+package tally
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A block's filter has a bit for each run of two, of three and of five bytes in its subjects. Runs of three
+// alone would not do: a few hundred subjects hold most runs of three digits.
+//
+// A search tests a few bits of every filter, so filters are stored by bit and not by block. Blocks fill shelves, and a
+// shelf has one word for each bit, which says what blocks have it. The words are cut into slices. The filters table maps a
+// slice's number and a shelf's first block to how many seqs the shelf spans, and the words. So each bit costs a search
+// one scan, of a 256th of the table. A block whose shelf has no entry, as the last has none yet, may hold anything.
+const (
+	filterBitsLog = 14
+	shelfBlocks   = 32
+	sliceWords    = 64
+	wordSize      = shelfBlocks / 8
+)
+
+// eachProbe calls fn with the bit of each run in a text. So a word's bits are among those of any text that holds it.
+func eachProbe(text []byte, fn func(probe uint64)) {
+	const scatter = 0x9e3779b97f4a7c15
+	var window uint64
+	for i, c := range text {
+		window = window<<8 | uint64(c)
+		if i >= 1 {
+			fn(window & (1<<16 - 1) * scatter >> (64 - filterBitsLog))
+		}
+		if i >= 2 {
+			fn(window & (1<<24 - 1) * scatter >> (64 - filterBitsLog))
+		}
+		if i >= 4 {
+			fn(window & (1<<40 - 1) * scatter >> (64 - filterBitsLog))
+		}
+	}
+}
+
+// shelve lists a block that has been closed, and stores the filters of its shelf if that is then full.
+func (w *Writer) shelve(closed *Block) error {
+	w.shelf = append(w.shelf, closed.first)
+	shelf := w.shelf
+	w.post(listOfBlocks, 0, closed.first, appendNumbers(nil, closed.first-shelf[0], uint64(len(shelf)-1)))
+	if len(shelf) < shelfBlocks {
+		return nil
+	}
+	w.shelf = nil
+	words, room := new([1 << filterBitsLog]uint32), new(BlockRoom)
+	for place, block := range shelf {
+		b, err := w.Block(block, room)
+		if err != nil {
+			return err
+		}
+		own := uint32(1) << place
+		eachProbe(b.subjects, func(probe uint64) { words[probe] |= own })
+	}
+	for slice := range uint64(len(words) / sliceWords) {
+		key := falling.append(append(w.scratch[:0], byte(slice)), shelf[0])
+		w.scratch = appendNumbers(key, closed.last+1-shelf[0])
+		for _, word := range words[slice*sliceWords:][:sliceWords] {
+			w.scratch = binary.LittleEndian.AppendUint32(w.scratch, word)
+		}
+		w.filters.Put(w.scratch[:len(key)], w.scratch[len(key):])
+	}
+	return nil
+}
+
+// Shelved is a block of the catalogue, with the place of its filter.
+type Shelved struct {
+	Block        uint64
+	shelf, place uint64
+}
+
+// EachBlock calls fn, newest first, for the blocks that could hold findings not above from, until it returns false.
+func (ix *Index) EachBlock(from uint64, fn func(Shelved) bool) error {
+	return ix.eachBlockIn(listOfBlocks, 0, from, func(block uint64, value []byte) bool {
+		var n [2]uint64
+		_, _ = readNumbers(value, n[:]) // the open block has none, and so a shelf of its own
+		return fn(Shelved{block, block - n[0], n[1]})
+	})
+}
+
+// MayHold returns those of some blocks, which are newest first, whose subjects may hold all of some folded words. It uses the blocks' memory.
+func (ix *Index) MayHold(blocks []Shelved, words [][]byte) (_ []Shelved, err error) {
+	const mostProbes, fewBlocks = 128, 2
+	var probes []uint64
+	for _, word := range words {
+		eachProbe(word, func(probe uint64) { probes = append(probes, probe) })
+	}
+	slices.Sort(probes) // and so they are drawn evenly from a long text
+	probes = slices.Compact(probes)
+	for i, passed := 0, len(blocks); i < min(len(probes), mostProbes) && passed > fewBlocks && err == nil; i++ {
+		blocks, passed, err = ix.withBit(blocks, probes[i])
+	}
+	return blocks, err
+}
+
+// withBit returns the blocks that have a bit or no filter, and how many have the bit.
+func (ix *Index) withBit(blocks []Shelved, probe uint64) (kept []Shelved, passed int, err error) {
+	kept = blocks[:0]
+	err = eachAfter(ix.filters, []byte{byte(probe / sliceWords)}, falling, blocks[0].shelf, func(shelf uint64, value []byte) bool {
+		word := binary.LittleEndian.Uint32(value[len(value)-wordSize*int(sliceWords-probe%sliceWords):])
+		for ; len(blocks) > 0 && blocks[0].shelf >= shelf; blocks = blocks[1:] {
+			if b := blocks[0]; b.shelf != shelf || word>>b.place&1 != 0 {
+				kept, passed = append(kept, b), passed+int(bit(b.shelf == shelf))
+			}
+		}
+		return len(blocks) > 0
+	})
+	return append(kept, blocks...), passed, err
+}
+
+// mostlyDropped reports whether an entry of the filters table takes about as much room as what is left of its blocks.
+func (ix *Index) mostlyDropped(key, value []byte) bool {
+	first, _ := falling.cut(key[1:])
+	span, _ := binary.Uvarint(value)
+	return ix.held.HeldBefore(first+span)-ix.held.HeldBefore(first) < span/4
+}
