@@ -5,7 +5,6 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/mesh/health"
-	"tallowreach.example/echomem/internal/mesh/vitals"
 )
 
 // Health returns how each node of the roster is, by name.
@@ -18,7 +17,7 @@ func (m *Mesh) Health() (nodes map[string]health.Node) {
 func (m *Mesh) watchVitals(dataDir string) {
 	probe := disk.NewProbe(dataDir)
 	defer probe.Close()
-	m.vitals.Run(m.ctx, vitals.Config{Write: probe.Write, Longest: disk.Longest, Congested: func() bool {
+	m.vitals.Run(m.ctx, health.Sensors{Write: probe.Write, Longest: disk.Longest, Congested: func() bool {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		return m.congested()

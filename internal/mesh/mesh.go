@@ -22,19 +22,17 @@ import (
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/cuts"
+	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
-	"tallowreach.example/echomem/internal/mesh/vitals"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/retention"
-	"tallowreach.example/echomem/internal/store"
 )
 
 // Store is the part of the store that the mesh uses.
 type Store interface {
 	protocol.Store
 	Released() <-chan struct{}
-	Stats() store.Stats
 	Manifest() *manifest.Manifest
 	Remember(change func(*manifest.Record)) error
 	LeftOut() uint64
@@ -85,7 +83,7 @@ type Mesh struct {
 	dialer   *dialer
 	sockets  sockets
 	clock    clock
-	vitals   *vitals.Monitor
+	vitals   *health.Monitor
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -125,7 +123,7 @@ func Start(c Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: vitals.New()}
+	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: health.NewMonitor()}
 	m.store, m.cut, m.registry, m.self, m.draining = c.Store, c.Collector.Cut, c.Registry, c.Self, semaphore.NewWeighted(1)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/links"
-	"tallowreach.example/echomem/internal/mesh/volume"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -22,7 +22,7 @@ import (
 // A process that finds another's report under its key replaces it, and names that process as its rival. A report that
 // names this process was made since this one started, which proves that both run.
 type duplicate struct {
-	// settled is as in volume.Past. It follows this process's own version once it is informed, by having been level with the lab.
+	// settled is as in manifest.Past. It follows this process's own version once it is informed, by having been level with the lab.
 	settled  uint64
 	informed bool
 	// outbid is set while another's report is above this one's, and urgent when the answer to one has been made.
@@ -121,8 +121,8 @@ func (t *Table) ruleOutOther() {
 }
 
 // Past returns what the node's folder must remember. A process that is stopping leaves out itself.
-func (t *Table) Past(stopping bool) volume.Past {
-	past := volume.Past{Settled: t.duplicate.settled}
+func (t *Table) Past(stopping bool) manifest.Past {
+	past := manifest.Past{Settled: t.duplicate.settled}
 	if o := t.duplicate.other; o != nil {
 		past.Place, past.Address = o.place, o.address
 	} else if !stopping {

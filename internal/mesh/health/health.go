@@ -10,12 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/clocks"
 	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
-	"tallowreach.example/echomem/internal/mesh/vitals"
-	"tallowreach.example/echomem/internal/mesh/volume"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -39,7 +38,7 @@ type Config struct {
 	Full func() bool
 	// Place names the machine and folder in which this process runs, and Past is what the folder remembers of earlier ones.
 	Place uint64
-	Past  volume.Past
+	Past  manifest.Past
 	// Moved is the operator's word that all of those have ended.
 	Moved bool
 	// Ended has the places of those that held the lock which this process holds.
@@ -99,7 +98,7 @@ func (t *Table) Greet(l *links.Link, alone bool) *wire.Health {
 	t.greeted[l] = greeting{t.digest, t.serial}
 	told := &wire.Health{Digest: t.digest, Alone: alone}
 	keys := []uint64{t.own.Key, roster.Key(*l.Peer())}
-	if peer := t.reports[keys[1]]; State(peer.State) == CatchingUp && peer.Why == vitals.Disk {
+	if peer := t.reports[keys[1]]; State(peer.State) == CatchingUp && peer.Why == SlowDisk {
 		keys = t.links.Roster().Keys // a node that cannot write is sent no heartbeat
 	}
 	for _, key := range keys {

@@ -6,7 +6,6 @@ import (
 
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
-	"tallowreach.example/echomem/internal/mesh/vitals"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -47,7 +46,7 @@ func (t *Table) ownState() (State, string) {
 	}
 	switch {
 	case !t.config.Coverage.Writable():
-		return CatchingUp, vitals.Disk
+		return CatchingUp, SlowDisk
 	case why != "" && t.config.Coverage.Trusted(): // a refill works the machine hard
 		return Slow, why
 	}
@@ -101,7 +100,7 @@ func (t *Table) Witnesses() (ids []links.ID) {
 	for _, l := range t.links.All() {
 		key := roster.Key(*l.Peer())
 		sends := l.Purpose() == wire.Tree || l.Asks()
-		if l.Open() && sends && t.reports[key].Why != vitals.Network && !slices.Contains(peers, key) {
+		if l.Open() && sends && t.reports[key].Why != SlowNetwork && !slices.Contains(peers, key) {
 			ids, peers = append(ids, l.ID()), append(peers, key)
 		}
 	}

@@ -1,9 +1,4 @@
-// Package vitals finds out whether this machine is slow, and why. It asks the machine and not the protocol, so the
-// answer does not depend on the node's place in the lab, nor on another node's being slow.
-//
-// While all is well it has no timer, and looks only at what the node does anyway. A delay there has the part sampled
-// closely, and the part is slow while it loses over a third of the time.
-package vitals
+package health
 
 import (
 	"context"
@@ -17,9 +12,9 @@ import (
 
 // What can be slow.
 const (
-	CPU     = "cpu"
-	Disk    = "disk"
-	Network = "network"
+	SlowCPU     = "cpu"
+	SlowDisk    = "disk"
+	SlowNetwork = "network"
 )
 
 const (
@@ -32,8 +27,8 @@ const (
 	writeEvery, flushEvery = 400 * time.Millisecond, 3 * time.Second
 )
 
-// Config is how a Monitor samples the machine.
-type Config struct {
+// Sensors is how a Monitor samples the machine.
+type Sensors struct {
 	// Write writes a few bytes to the store's disk and, with flush, waits until they are durable.
 	Write func(flush bool)
 	// Longest is as disk.Longest.
@@ -42,7 +37,11 @@ type Config struct {
 	Congested func() bool
 }
 
-// Monitor watches one machine.
+// Monitor finds out whether this machine is slow, and why. It asks the machine and not the protocol, so the
+// answer does not depend on the node's place in the lab, nor on another node's being slow. It runs beside the state machine.
+//
+// While all is well it has no timer, and looks only at what the node does anyway. A delay there has the part sampled
+// closely, and the part is slow while it loses over a third of the time.
 type Monitor struct {
 	cpu, disk, network gauge
 	// writing is when the write that is under way began, or nil.
@@ -53,8 +52,10 @@ type Monitor struct {
 	delayed, reviewed chan struct{}
 }
 
-// New returns a Monitor, which finds nothing slow until it is run.
-func New() *Monitor { return &Monitor{delayed: make(chan struct{}), reviewed: make(chan struct{})} }
+// NewMonitor returns a Monitor, which finds nothing slow until it is run.
+func NewMonitor() *Monitor {
+	return &Monitor{delayed: make(chan struct{}), reviewed: make(chan struct{})}
+}
 
 // nudge wakes a watcher, unless it is at work.
 func nudge(c chan struct{}) {
@@ -79,17 +80,17 @@ func (m *Monitor) Review(congested bool) string {
 	}
 	switch began := m.writing.Load(); {
 	case m.cpu.slow.Load(): // a process that stands still finds all else slow too
-		return CPU
+		return SlowCPU
 	case m.disk.slow.Load() || began != nil && time.Since(*began) > window+slowAfter:
-		return Disk
+		return SlowDisk
 	case m.network.slow.Load():
-		return Network
+		return SlowNetwork
 	}
 	return ""
 }
 
 // Run watches the machine until ctx ends.
-func (m *Monitor) Run(ctx context.Context, c Config) {
+func (m *Monitor) Run(ctx context.Context, c Sensors) {
 	var disk sync.WaitGroup
 	defer disk.Wait()
 	disk.Go(func() { m.watchDisk(ctx, c) })
@@ -111,7 +112,7 @@ func (m *Monitor) Run(ctx context.Context, c Config) {
 	}
 }
 
-func (m *Monitor) watchDisk(ctx context.Context, c Config) {
+func (m *Monitor) watchDisk(ctx context.Context, c Sensors) {
 	write := func(flush bool) time.Duration {
 		began := time.Now()
 		m.writing.Store(&began)

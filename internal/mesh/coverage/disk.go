@@ -1,6 +1,4 @@
-// Package volume looks after a node's own disk: it tells whether the disk is an old copy, tries it again after a failed
-// write, and saves what must outlast a restart.
-package volume
+package coverage
 
 import (
 	"maps"
@@ -8,7 +6,6 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/manifest"
-	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
@@ -29,22 +26,19 @@ type State struct {
 	Trusted bool
 	// Unproven is set on a trusted disk from when it has been unmounted until the node has been level with the lab.
 	Unproven bool
-	// Lost and Blank are as in package coverage. A save can only clear them.
+	// Lost and Blank are as in Table. A save can only clear them.
 	Lost, Blank bool
 	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
 	Epochs map[uint64]uint64
 	// Lone is at least the number of acknowledged claims that only this disk held.
 	Lone uint64
-	Past Past
+	Past manifest.Past
 	// Reclaiming names the nodes that have yet to give back the pending claims that this disk has lost.
 	Reclaiming []string
 }
 
-// Past is what a folder remembers of the processes that have run with its key.
-type Past = manifest.Past
-
-// Config is what a Disk is made from.
-type Config struct {
+// DiskConfig is what a Disk is made from.
+type DiskConfig struct {
 	// State is what the disk remembers. Save flushes the store and then replaces it.
 	State State
 	Save  func(State) error
@@ -56,16 +50,17 @@ type Config struct {
 	// Wall reads the wall clock, which names epochs and an --assume-ready.
 	Wall func() time.Time
 	// Past returns what to save as that.
-	Past func(stopping bool) Past
+	Past func(stopping bool) manifest.Past
 	// Reclaiming does the same.
 	Reclaiming func() []string
 }
 
-// Disk is what the node knows of its own disk.
+// Disk looks after the node's own disk: it learns from peers whether that is an old copy, tries it again after a failed
+// write, and saves what must outlast a restart.
 type Disk struct {
 	links    *links.Table
-	coverage *coverage.Table
-	config   Config
+	coverage *Table
+	config   DiskConfig
 	self     uint64
 	epochs   *epochs
 	// sent holds the version of epochs that each tree link has been sent, and told the version when all last were told to.
@@ -89,8 +84,8 @@ type Disk struct {
 	probeAt, probeGap time.Duration
 }
 
-// New returns the Disk of a node that starts with a log of this length.
-func New(t *links.Table, cov *coverage.Table, head uint64, c Config) *Disk {
+// NewDisk returns the Disk of a node that starts with a log of this length.
+func NewDisk(t *links.Table, cov *Table, head uint64, c DiskConfig) *Disk {
 	self := roster.Key(t.Roster().Self)
 	d := &Disk{
 		links: t, coverage: cov, config: c, self: self, epochs: newEpochs(self, c.State.Epochs),
@@ -166,7 +161,7 @@ func (d *Disk) EpochsFor(l *links.Link) []wire.Epoch {
 }
 
 // Advance does any write that is due. It reports whether there are epochs for the neighbours to hear.
-func (d *Disk) Advance(v *coverage.Verdict, head, lone uint64) (news bool) {
+func (d *Disk) Advance(v *Verdict, head, lone uint64) (news bool) {
 	now, r := d.links.Now(), d.links.Roster()
 	news, d.told = d.epochs.version() > d.told, d.epochs.version()
 	switch {

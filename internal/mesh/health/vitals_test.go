@@ -1,4 +1,4 @@
-package vitals
+package health
 
 import (
 	"sync/atomic"
@@ -19,18 +19,18 @@ func TestEachPartIsNamedInTimeAndOnlyWhileItIsSlow(t *testing.T) {
 	}{
 		"flushes of 50 ms":  {flush: func() { time.Sleep(50 * time.Millisecond) }},
 		"one flush of 1 s":  {flush: func() { time.Sleep(map[bool]time.Duration{false: time.Second}[once.Swap(true)]) }},
-		"flushes of 200 ms": {flush: func() { time.Sleep(200 * time.Millisecond) }, want: Disk},
-		"flushes of 4 s":    {flush: func() { time.Sleep(4 * time.Second) }, want: Disk},
-		"a frozen disk":     {flush: frozen, want: Disk},
-		"a full link":       {flush: func() {}, congested: true, want: Network},
+		"flushes of 200 ms": {flush: func() { time.Sleep(200 * time.Millisecond) }, want: SlowDisk},
+		"flushes of 4 s":    {flush: func() { time.Sleep(4 * time.Second) }, want: SlowDisk},
+		"a frozen disk":     {flush: frozen, want: SlowDisk},
+		"a full link":       {flush: func() {}, congested: true, want: SlowNetwork},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				m := New()
+				m := NewMonitor()
 				var mended atomic.Bool
 				var wrote, flushed time.Duration
 				congested := func() bool { return c.congested && !mended.Load() }
-				go m.Run(t.Context(), Config{Congested: congested, Write: func(flush bool) {
+				go m.Run(t.Context(), Sensors{Congested: congested, Write: func(flush bool) {
 					began := time.Now()
 					if !mended.Load() && (flush || name == "a frozen disk") {
 						c.flush()
@@ -62,14 +62,14 @@ func TestEachPartIsNamedInTimeAndOnlyWhileItIsSlow(t *testing.T) {
 // A narrow link holds a node's sockets up in spells, while its children leave it.
 func TestCongestionIsWatchedAgainStraightAfterALull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, began := New(), time.Now()
+		m, began := NewMonitor(), time.Now()
 		congested := func() bool {
 			at := time.Since(began)
 			return at < 200*time.Millisecond || at > 1500*time.Millisecond && at < 4200*time.Millisecond
 		}
-		go m.Run(t.Context(), Config{Congested: congested, Write: func(bool) {}, Longest: func() (_, _ time.Duration) { return 1, 1 }})
+		go m.Run(t.Context(), Sensors{Congested: congested, Write: func(bool) {}, Longest: func() (_, _ time.Duration) { return 1, 1 }})
 		synctest.Wait()
-		for m.Review(congested()) != Network {
+		for m.Review(congested()) != SlowNetwork {
 			time.Sleep(100 * time.Millisecond)
 			if time.Since(began) > 6*time.Second {
 				t.Fatal("the network was not named")
