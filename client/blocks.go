@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 )
 
@@ -94,14 +95,23 @@ func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportR
 	}
 }
 
-// ImportPiece is Import for blocks that are held in memory, and so is retried.
+// ImportPiece is Import for blocks that are held in memory. So it is retried, and sent in parts if it is too large for a proxy.
 func (c *Client) ImportPiece(ctx context.Context, blocks []byte) (results []ImportResult, err error) {
-	err = c.retry(ctx, func() error {
-		results = results[:0]
-		return c.Import(ctx, bytes.NewReader(blocks), func(result ImportResult) error {
-			results = append(results, result)
-			return nil
+	sent := 0
+	err = inHalves(slices.Collect(bytes.Lines(blocks)), func(lines [][]byte) error {
+		answered, part := len(results), bytes.Join(lines, nil)
+		err := c.retry(ctx, func() error {
+			results = results[:answered]
+			return c.Import(ctx, bytes.NewReader(part), func(result ImportResult) error {
+				result.Line += sent
+				results = append(results, result)
+				return nil
+			})
 		})
-	})
+		if err == nil {
+			sent += len(lines)
+		}
+		return err
+	}, nil)
 	return results, err
 }

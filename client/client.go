@@ -106,13 +106,25 @@ func New(api, token string, options ...Option) *Client {
 }
 
 // FromEnv returns a client of the node and agent that ECHOMEM_API and ECHOMEM_TOKEN name.
+// Without the second, it reads the token from the file that ECHOMEM_TOKEN_FILE names.
 func FromEnv(options ...Option) (*Client, error) {
 	api, token := strings.TrimSpace(os.Getenv("ECHOMEM_API")), strings.TrimSpace(os.Getenv("ECHOMEM_TOKEN"))
 	if u, err := url.Parse(api); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("ECHOMEM_API must be a node's address, such as http://127.0.0.1:7400, not %q", api)
 	}
+	if path := os.Getenv("ECHOMEM_TOKEN_FILE"); token == "" && path != "" {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("ECHOMEM_TOKEN_FILE: %w", err)
+		}
+		words := strings.Fields(string(content))
+		if len(words) != 1 {
+			return nil, fmt.Errorf("ECHOMEM_TOKEN_FILE: %s must hold an agent's token, and nothing else", path)
+		}
+		token = words[0]
+	}
 	if token == "" {
-		return nil, errors.New("ECHOMEM_TOKEN must be an agent's token, and is not set")
+		return nil, errors.New("ECHOMEM_TOKEN must be an agent's token, and is not set; nor is ECHOMEM_TOKEN_FILE")
 	}
 	return New(api, token, options...), nil
 }

@@ -177,12 +177,17 @@ const recordsPerCall = 1000
 // After an error, it counts what the earlier calls added.
 func (c *Client) AddAllRecords(ctx context.Context, records [][]byte) (all RecordsAdded, err error) {
 	for chunk := range slices.Chunk(records, recordsPerCall) {
-		added, err := c.AddRecords(ctx, chunk...)
+		err := inHalves(chunk, func(part [][]byte) error {
+			added, err := c.AddRecords(ctx, part...)
+			if err == nil {
+				all.Added += added.Added
+				all.Status = added.Status // a peer that has the last part has all the node's records
+			}
+			return err
+		}, nil)
 		if err != nil {
 			return all, err
 		}
-		all.Added += added.Added
-		all.Status = added.Status // a peer that has the last chunk has all the node's records
 	}
 	return all, nil
 }

@@ -47,7 +47,7 @@ func (c *Client) Resolve(ctx context.Context, id, how string) (Claim, error) {
 }
 
 // PublishBatch publishes up to MaxBatch claims, and answers for each in order.
-// A bad item is refused alone.
+// A bad item is refused alone. A batch that is too large for a proxy is sent in parts.
 func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result, error) {
 	now, err := c.Now(ctx)
 	if err != nil {
@@ -79,6 +79,7 @@ func (c *Client) PublishBatch(ctx context.Context, requests []Request) ([]Result
 
 // PublishBatchJSON is PublishBatch for requests that are already JSON, such as
 // the lines of a file, so that the node judges them as they were written.
+// With an error come the results of any first requests that were answered.
 func (c *Client) PublishBatchJSON(ctx context.Context, requests []json.RawMessage) ([]Result, error) {
 	now, err := c.Now(ctx)
 	if err != nil {
@@ -135,15 +136,21 @@ func itemTime(now time.Time, position int) time.Time {
 	return now.Add(time.Duration(position) * time.Microsecond)
 }
 
-func publishBatch[T any](ctx context.Context, c *Client, claims []T) ([]Result, error) {
+func publishBatch[T any](ctx context.Context, c *Client, claims []T) (results []Result, err error) {
 	type reply struct {
 		Results []Result `json:"results"`
 	}
-	out, err := post[reply](ctx, c, "/v1/claims/batch", c.publishParams(), map[string][]T{"claims": claims})
-	if err == nil && len(out.Results) != len(claims) {
-		return nil, fmt.Errorf("the node answered %d of %d claims", len(out.Results), len(claims))
-	}
-	return out.Results, err
+	err = inHalves(claims, func(part []T) error {
+		out, err := post[reply](ctx, c, "/v1/claims/batch", c.publishParams(), map[string][]T{"claims": part})
+		if err != nil {
+			return err
+		} else if len(out.Results) != len(part) {
+			return fmt.Errorf("the node answered %d of %d claims", len(out.Results), len(part))
+		}
+		results = append(results, out.Results...)
+		return nil
+	}, func(p *Problem) { results = append(results, Result{Claim{Status: Refused}, p}) })
+	return results, err
 }
 
 func (c *Client) publishParams() params {

@@ -17,6 +17,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses reads. Its /healthz gives the reason."
 
+      # Each spell is too short for the two above.
+      - alert: EchomemRestarting
+        expr: changes(process_start_time_seconds{job="echomem"}[1h]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting."
+
+      - alert: EchomemFlapping
+        expr: avg_over_time(echomem_ready[30m]) < 0.9 and changes(echomem_ready[30m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads on and off, for over a tenth of the time."
+
       # One alert for the lab, and none for one dead machine or a tenth of them, which have their own.
       - alert: EchomemSplit
         expr: count(echomem_roster_nodes - echomem_connected_nodes > clamp_min(0.1 * echomem_roster_nodes, 1)) > 0
@@ -69,11 +82,13 @@ groups:
         annotations:
           summary: "Agent {{ $labels.agent }} on {{ $labels.instance }} publishes more than its allowance, and is being slowed."
 
-      # Under a policy, free space falls between collections, so only the trend over many of them tells.
+      # Under a policy, free space falls between collections, so the last hour tells only once it is well below its usual low.
       - alert: EchomemDiskFilling
         expr: |
           (predict_linear(echomem_disk_free_bytes[1h], 24 * 3600) < 0 unless echomem_horizon_seconds > 0)
           or (predict_linear(echomem_disk_free_bytes[2d], 24 * 3600) < 0 and echomem_horizon_seconds > 0)
+          or (predict_linear(echomem_disk_free_bytes[1h], 24 * 3600) < 0
+            and echomem_disk_free_bytes < 0.8 * min_over_time(echomem_disk_free_bytes[2d] offset 6h))
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -200,3 +200,32 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, kind: certificate, severity: warning}
             exp_annotations: {summary: "The certificate of bad has expired, or will within 14 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="echomem", instance="bad"}', values: 1 stale _ 2 stale _ 3 stale _ 4 stale _}
+      - {series: 'process_start_time_seconds{job="echomem", instance="upgraded"}', values: 1x5 stale 2x5}
+      - {series: 'process_start_time_seconds{job="other", instance="foreign"}', values: 1+1x11}
+      - {series: 'echomem_ready{instance="bad"}', values: 1 1 0 0 1 1 0 0 1 1 0 0}
+      - {series: 'echomem_ready{instance="upgraded"}', values: 1x5 0 0 1x3}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: EchomemRestarting
+        exp_alerts:
+          - exp_labels: {job: echomem, instance: bad, severity: warning}
+            exp_annotations: {summary: "bad keeps restarting."}
+      - eval_time: 11m
+        alertname: EchomemFlapping
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "bad refuses reads on and off, for over a tenth of the time."}
+  # Level for two days under a policy, and then full in 12 hours.
+  - interval: 5m
+    input_series:
+      - {series: 'echomem_disk_free_bytes{instance="bad"}', values: 144x576 144-1x144}
+      - {series: 'echomem_horizon_seconds{instance="bad"}', values: 1x720}
+    alert_rule_test:
+      - eval_time: 52h
+        alertname: EchomemDiskFilling
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "At this rate the disk of bad fills within a day."}

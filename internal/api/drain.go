@@ -48,7 +48,7 @@ func (s *server) drain(c *call, _ *OperatorParams) error {
 			c.writer.Header().Set("X-Accel-Buffering", "no")
 			c.start(http.StatusOK, jsonType)
 		}
-		if _, err := io.WriteString(c, " "); err != nil {
+		if _, err := io.WriteString(c, " "+c.padding()); err != nil {
 			return err
 		}
 		if err := c.control.Flush(); err != nil {

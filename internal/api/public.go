@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"sync"
@@ -29,6 +30,15 @@ func (s *server) routePublic() {
 			return err
 		}
 		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: reasonOf(c.peers)})
+	})
+
+	public("get-readiness", "/readyz", "Say whether the node answers reads", jsonOf[client.Health](s), func(c *call) error {
+		c.writer.Header().Set("Cache-Control", "no-store")
+		c.stale = false
+		if err := cmp.Or(s.Store.Err(), c.mayRead()); err != nil {
+			return err
+		}
+		return c.reply(http.StatusOK, client.Health{State: client.Ready})
 	})
 
 	// A compressor would cost each node more memory than all the metrics do.

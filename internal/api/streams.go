@@ -130,6 +130,9 @@ type stream[E any] struct {
 	head, usual uint64
 	steppedAt   time.Time
 	hold        *time.Timer
+	// padding is the call's, and unpadded is set while some is due.
+	padding  string
+	unpadded bool
 }
 
 // run starts with an id and no data, so that a caller can resume without a gap
@@ -137,6 +140,7 @@ type stream[E any] struct {
 func (s *stream[E]) run() (err error) {
 	s.head, s.hold = s.server.Store.Head(), time.NewTimer(heartbeat)
 	defer s.hold.Stop()
+	s.padding = s.call.padding()
 	s.server.limits.openStreams.Add(1)
 	defer s.server.limits.openStreams.Add(-1)
 	s.call.out.Share = s.server.limits.events.ShareOf(s.call.caller())
@@ -162,9 +166,14 @@ func (s *stream[E]) run() (err error) {
 	return nil
 }
 
-// runUntilHeartbeat uses one timer for the whole period, not one for each batch.
+// runUntilHeartbeat uses one timer for the whole period, not one for each batch. Padding cuts the period short.
 func (s *stream[E]) runUntilHeartbeat() (err error) {
 	ctx, cancel := context.WithTimeout(s.call.Context, heartbeat)
+	defer cancel()
+	for err == nil && !s.unpadded {
+		err = s.sendNext(ctx)
+	}
+	ctx, cancel = context.WithTimeout(ctx, padAfter)
 	defer cancel()
 	for err == nil {
 		err = s.sendNext(ctx)
@@ -208,6 +217,7 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 	case err != nil || out.bytes == 0:
 		return err
 	}
+	s.unpadded = s.padding != ""
 	if err := out.sendTo(s.call); err != nil {
 		return err
 	}
@@ -265,6 +275,9 @@ func (s *stream[E]) awaitWorthwhile(ctx context.Context) error {
 
 // say sends what is no event.
 func (s *stream[E]) say(text string) error {
+	if s.padding != "" {
+		text, s.unpadded = text+":"+s.padding+"\n\n", false
+	}
 	if _, err := io.WriteString(s.call, text); err != nil {
 		return err
 	}

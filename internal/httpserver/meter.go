@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -89,7 +90,8 @@ func (m *metered) Read(p []byte) (int, error) {
 func (m *metered) shakeHands() {
 	err := m.unshaken.Handshake()
 	m.unshaken, m.ended = nil, err != nil
-	if err == nil {
+	// A load balancer's check hangs up, or resets, without a word.
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return
 	}
 	m.listener.log.Warn("TLS handshake error", "from", m.RemoteAddr(), "cause", err)

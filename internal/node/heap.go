@@ -1,12 +1,15 @@
 package node
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // The heap may hold so much garbage, and this share of what is live.
@@ -20,10 +23,27 @@ const mostGarbage = 2
 func PaceCollector() { paceOnce() }
 
 var paceOnce = sync.OnceFunc(func() {
+	ceiling := memoryCeiling(memlimit.FromCgroup())
+	limitMemory(ceiling)
 	if os.Getenv("GOGC") == "" {
-		pace(pacing{at: time.Now()})
+		pace(pacing{at: time.Now(), ceiling: ceiling})
 	}
 })
+
+// memoryCeiling returns the most that the runtime should take of a cgroup's limit. The rest is for the program's text, sockets and files.
+func memoryCeiling(cgroup uint64, err error) int64 {
+	if err != nil || cgroup == 0 {
+		return math.MaxInt64
+	}
+	return int64(min(cgroup, math.MaxInt64) / 4 * 3)
+}
+
+// limitMemory sets the runtime's soft limit, unless GOMEMLIMIT has.
+func limitMemory(bytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(bytes)
+	}
+}
 
 // A node that allocates faster than hurriedRate, as in catching up, would be collecting
 // all the time. It may hold half a second's worth of the excess in place of its share, up to mostInAHurry.
@@ -36,6 +56,7 @@ const leastLimit = 512 << 20
 // pacing is how a process has been allocating.
 type pacing struct {
 	at          time.Time
+	ceiling     int64   // of the soft limit
 	total, rate float64 // bytes, and bytes in about the last second
 }
 
@@ -43,13 +64,11 @@ type pacing struct {
 func pace(last pacing) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	live, now := float64(max(samples[0].Value.Uint64(), 1)), pacing{at: time.Now(), total: float64(samples[1].Value.Uint64())}
+	live, now := float64(max(samples[0].Value.Uint64(), 1)), pacing{at: time.Now(), ceiling: last.ceiling, total: float64(samples[1].Value.Uint64())}
 	now.rate = (last.rate + now.total - last.total) / (1 + now.at.Sub(last.at).Seconds())
 	usual := min(mostGarbage*live, leastGarbage+live/garbageShare)
 	garbage := max(usual, min(usual, leastGarbage)+min(max(now.rate-hurriedRate, 0)/2, mostInAHurry))
 	debug.SetGCPercent(int(100 * garbage / live))
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(leastLimit, int64(2*(live+garbage))+int64(samples[2].Value.Uint64())))
-	}
+	limitMemory(min(last.ceiling, max(leastLimit, int64(2*(live+garbage))+int64(samples[2].Value.Uint64()))))
 	runtime.AddCleanup(new([64]byte), pace, now)
 }

@@ -22,6 +22,7 @@ func (n *node) startHTTP() (stop func(), err error) {
 	public := http.NewServeMux()
 	public.Handle("GET /metrics", n.gate)
 	public.Handle("GET /healthz", n.gate)
+	public.Handle("GET /readyz", n.gate)
 	stopMetrics, err := serveHTTP(n.settings.Metrics, nil, public, n.Log)
 	if err != nil {
 		stopAPI()

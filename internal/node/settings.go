@@ -38,7 +38,7 @@ type Settings struct {
 	Host string `toml:"host,omitempty"`
 	// Zone names the site, or whatever else may be lost at once: a claim's second copy goes to another zone.
 	Zone string `toml:"zone,omitempty"`
-	// Metrics is a second HTTP address, which serves /metrics and /healthz alone.
+	// Metrics is a second HTTP address, which serves /metrics, /healthz and /readyz alone.
 	Metrics string `toml:"metrics,omitempty"`
 	// PendingBytes and PendingBytesPerAgent bound the pending pool. Zero is the store's default.
 	PendingBytes         int64 `toml:"pending_bytes,omitempty"`

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from itertools import compress, count
+from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
@@ -36,7 +37,8 @@ T = TypeVar("T")
 class Client:
     """Talks to one node as one agent. Threads may share it, and it works after a fork.
 
-    `api` and `token` default to ECHOMEM_API and ECHOMEM_TOKEN. A call is retried for `retry_for`
+    `api` and `token` default to ECHOMEM_API, and to ECHOMEM_TOKEN or else what is in the file that
+    ECHOMEM_TOKEN_FILE names. A call is retried for `retry_for`
     seconds (0: never) while the node cannot be reached, or refuses for load, state or space.
     With `stale`, a node that is catching up answers reads, with counts that may be too high or too
     low. With `fresh`, a read waits until the node has heard from 45% of the lab since it began.
@@ -57,7 +59,7 @@ class Client:
         if stale and fresh:
             raise ValueError("give stale or fresh, not both")
         api = _setting("ECHOMEM_API") if api is None else api
-        token = _setting("ECHOMEM_TOKEN") if token is None else token
+        token = _token() if token is None else token
         self._transport = Transport(api, token, retry_for)
         self._clock = NodeClock(self._transport)
         self._reading: Query = {"stale": "true"} if stale else {"fresh": "true"} if fresh else {}
@@ -183,17 +185,27 @@ class Client:
         # JSON cannot carry these to the node, for it to refuse.
         unfit = [isinstance(r.confidence, float) and not math.isfinite(r.confidence) for r in requests]
         sent = [request for request, left_out in zip(sent, unfit, strict=True) if not left_out]
-        reply: dict[str, Any] = {"results": []}
-        if sent or not requests:
-            reply = self._transport.call("/v1/claims/batch", self._publishing, {"claims": sent})
-        results: list[Claim | Problem] = [
-            problem_of(r["error"]) if r["status"] == "refused" else parse(Claim, reply | r)
-            for r in reply["results"]
-        ]
+        results = self._publish_in_halves(sent) if sent or not requests else []
         for i in compress(count(), unfit):
             detail = "confidence: must be from 0 to 1"
             results.insert(i, Problem(422, detail, "confidence", type="urn:echomem:invalid"))
         return results
+
+    def _publish_in_halves(self, claims: Sequence[object]) -> list[Claim | Problem]:
+        """Send one batch or, if a proxy finds that too large, its halves in turn."""
+        try:
+            reply = self._transport.call("/v1/claims/batch", self._publishing, {"claims": claims})
+        except Problem as problem:
+            if problem.status != 413 or not claims:
+                raise
+            if len(claims) == 1:
+                return [problem]
+            half = len(claims) // 2
+            return self._publish_in_halves(claims[:half]) + self._publish_in_halves(claims[half:])
+        return [
+            problem_of(r["error"]) if r["status"] == "refused" else parse(Claim, reply | r)
+            for r in reply["results"]
+        ]
 
     def claim(self, claim_id: str) -> Claim:
         """Read a claim, ACCEPTED or PENDING. An unknown id is a Problem: 404, or 410 if expired."""
@@ -333,3 +345,13 @@ def _setting(name: str) -> str:
     if value := os.environ.get(name):
         return value
     raise ValueError(f"{name} is not set")
+
+
+def _token() -> str:
+    path = os.environ.get("ECHOMEM_TOKEN_FILE")
+    if not path or os.environ.get("ECHOMEM_TOKEN"):
+        return _setting("ECHOMEM_TOKEN")
+    words = Path(path).read_text().split()
+    if len(words) != 1:
+        raise ValueError(f"ECHOMEM_TOKEN_FILE: {path} must hold an agent's token, and nothing else")
+    return words[0]

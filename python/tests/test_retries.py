@@ -1,7 +1,9 @@
 """Retries and resumption, against a server that follows a script."""
 
 import json
+import os
 import socket
+import tempfile
 import threading
 import time
 import unittest
@@ -60,6 +62,23 @@ class Scripted(unittest.TestCase):
         self.assertIsNone(claim.count)
         self.assertEqual(self.seen, [self.seen[0]] * 4)
         self.assertIn(b'"default_at": "2', self.seen[0][2])
+
+    def test_a_batch_that_is_too_large_for_a_proxy_is_halved(self):
+        large, one = (413, b"<html>"), (200, b'{"results":[%b]}' % LOCAL)
+        client = self.client(large, one, large, large, one)
+        results = client.publish_batch([Request(kind="observe", subject=s) for s in "abc"])
+        self.assertEqual([r.status for r in results], [Status.LOCAL, 413, Status.LOCAL])
+        whole, *parts = (json.loads(body)["claims"] for _, _, body in self.seen)
+        self.assertEqual(parts, [whole[:1], whole[1:], whole[1:2], whole[2:]])
+
+    def test_the_token_comes_from_a_file_unless_it_is_set(self):
+        file = self.enterContext(tempfile.NamedTemporaryFile(buffering=0))  # noqa: SIM115
+        file.write(b"filed\n")
+        transport = self.enterContext(patch("echomem.client.Transport"))
+        for given, used in ("", "filed"), ("set", "set"):
+            with patch.dict(os.environ, ECHOMEM_TOKEN=given, ECHOMEM_TOKEN_FILE=file.name):
+                Client("http://127.0.0.1:7400")
+            self.assertEqual(transport.call_args.args[1], used)
 
     def test_a_claim_is_dated_by_the_nodes_clock(self):
         behind, began = timedelta(seconds=4), datetime.now(UTC)

@@ -163,15 +163,21 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 // An agent's byte limit sets the pace of a large import, and is no failure of it.
 func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
 	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
+	var results []client.Result
+	publishRest := func(node *client.Client) error {
+		answers, err := node.PublishBatchJSON(ctx, requests[len(results):])
+		results = append(results, answers...)
+		return err
+	}
 	for {
 		once, again, began := node.With(client.RetryFor(0)), node, time.Now()
-		results, err := once.PublishBatchJSON(ctx, requests) // or a 429 would be waited out in silence
-		if time.Since(began) > client.DefaultRetryFor {      // it timed out, and has one more attempt, as any call has
+		err := publishRest(once)                        // or a 429 would be waited out in silence
+		if time.Since(began) > client.DefaultRetryFor { // it timed out, and has one more attempt, as any call has
 			again = once
 		}
 		if wait := client.RetryAfter(err); client.Temporary(err) && throttled(err) == nil && wait < client.DefaultRetryFor {
 			_ = pause.For(ctx, wait) // the call fails if ctx has ended
-			results, err = again.PublishBatchJSON(ctx, requests)
+			err = publishRest(again)
 		}
 		problem := throttled(err)
 		if problem == nil {
