@@ -48,6 +48,7 @@ func newServeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the node's folder")
 	flags.StringVar(&options.Peer, "peer", "", "the HOST[:PORT] at which other nodes dial this one, in place of the setting")
+	flags.StringVar(&options.Data, "data", "", "a folder for all that the node writes, so that --dir may be read-only")
 	flags.BoolVar(&options.AssumeReady, "assume-ready", false, "leave the nodes that it cannot reach out of the lab's size until they return; answers may be old")
 	flags.BoolVar(&options.Moved, "moved", false, "say that this folder is the node's latest, and that it runs nowhere else; for one start")
 	flags.BoolVar(&options.NoTree, "no-tree", false, "spread claims by repair alone, which takes seconds; for measuring")

@@ -25,7 +25,7 @@ func newVerifyCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 			progress := terminal.NewProgress(cmd.ErrOrStderr(), "checked")
-			report, err := node.Verify(cmd.Context(), dir, log, func(done, total uint64) { progress.Set(int64(done), int64(total)) })
+			report, err := node.VerifyApart(cmd.Context(), dir, cmd.Flag("data").Value.String(), log, func(done, total uint64) { progress.Set(int64(done), int64(total)) })
 			progress.Clear()
 			if err != nil {
 				return err
@@ -50,6 +50,7 @@ func newVerifyCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder")
+	cmd.Flags().String("data", "", "as given to serve, if it was")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd

@@ -14,7 +14,7 @@ func (f *folder) flush() error {
 	var errs []error
 	for _, name := range []string{SettingsFile, KeyFile, OperatorTokenFile, AgentsDir, RecordsDir, f.settings.TLSCert, f.settings.TLSKey} {
 		if name != "" {
-			errs = append(errs, flushTree(within(f.dir, name)))
+			errs = append(errs, flushTree(within(f.bundle, name)))
 		}
 	}
 	dir, err := filepath.Abs(f.dir)

@@ -43,19 +43,20 @@ const (
 
 // folder is a node's folder, locked and read.
 type folder struct {
-	dir      string
-	locks    []*os.File
-	settings Settings
-	tls      *certificate
-	key      *identity.NodeKey
-	registry *identity.Registry
+	// dir takes all that the node writes. bundle has its settings and keys, and is usually the same.
+	dir, bundle string
+	locks       []*os.File
+	settings    Settings
+	tls         *certificate
+	key         *identity.NodeKey
+	registry    *identity.Registry
 	// marked is the feature level that the store is known to be marked with.
 	marked atomic.Int64
 }
 
 // openFolder writes nothing to the folder unless fsys, which holds the records, is disk.OS.
-func openFolder(dir string, fsys disk.FS) (*folder, error) {
-	f := &folder{dir: dir}
+func openFolder(dir, data string, fsys disk.FS) (*folder, error) {
+	f := &folder{dir: dir, bundle: dir}
 	var err error
 	settingsFile := settingsIn(dir)
 	if f.settings, err = readSettings(filepath.Join(dir, settingsFile)); errors.Is(err, fs.ErrNotExist) {
@@ -66,20 +67,26 @@ func openFolder(dir string, fsys disk.FS) (*folder, error) {
 	if f.tls, err = openCertificate(f.settings, dir); err != nil {
 		return nil, err
 	}
-	if f.dir, err = becomeOwner(dir); err != nil {
+	if err := f.setApart(data, fsys == disk.OS); err != nil {
 		return nil, err
 	}
-	dir = f.dir
-	if f.key, err = identity.ReadNodeKey(filepath.Join(dir, KeyFile)); err != nil {
+	apart := f.dir != f.bundle
+	if f.dir, err = becomeOwner(f.dir); err != nil {
+		return nil, err
+	}
+	if !apart {
+		f.bundle = f.dir
+	}
+	if f.key, err = identity.ReadNodeKey(filepath.Join(f.bundle, KeyFile)); err != nil {
 		return nil, err
 	}
 	if err := f.lock(fsys == disk.OS); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
-	if fsys == disk.OS {
+	if fsys == disk.OS && !apart {
 		f.settleSettings(settingsFile)
 	}
-	if f.registry, err = identity.Open(fsys, filepath.Join(dir, RecordsDir)); err != nil {
+	if f.registry, err = f.openRecords(fsys); err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w; copy the folder %s/ from any other node of the lab", err, RecordsDir)
 		}

@@ -41,6 +41,8 @@ type Options struct {
 	Dir string
 	// Peer is HOST[:PORT], in place of that setting.
 	Peer string
+	// Data, if set, takes all that the node writes, and Dir is only read.
+	Data string
 	// AssumeReady skips catching up, for this start alone: a store that is
 	// reopened after damage may have lost claims, and always catches up.
 	AssumeReady bool
@@ -87,7 +89,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	options.FS = cmp.Or(options.FS, disk.OS)
 	PaceCollector()
 	n := &node{Options: options, cores: newCores()}
-	if n.folder, err = openFolder(options.Dir, disk.OS); err != nil {
+	if n.folder, err = openFolder(options.Dir, options.Data, disk.OS); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
@@ -106,9 +108,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.gate = newGate(n.registry)
 	n.allowances = limit.NewAllowances(n.settings.AgentBytesPerSecond, n.settings.AgentBurstBytes)
-	n.keyring = identity.OpenKeyring(filepath.Join(n.dir, AgentsDir), n.registry, n.key.Name())
+	n.keyring = identity.OpenKeyring(filepath.Join(n.bundle, AgentsDir), n.registry, n.key.Name())
 	n.keyring.EndWith(n.key)
-	if n.operatorToken, err = ReadOperatorToken(n.dir); err != nil {
+	if n.operatorToken, err = ReadOperatorToken(n.bundle); err != nil {
 		n.Log.Warn("nobody can purge this node's pending pool", "cause", err)
 	}
 	self, _ := n.registry.View().Node(n.key.Name())

@@ -54,7 +54,7 @@ func (n *node) checkAdmitted() error {
 }
 
 func (n *node) renewCertificate() error {
-	renewed, err := n.tls.load(n.dir)
+	renewed, err := n.tls.load(n.bundle)
 	if renewed {
 		n.Log.Info("the API has a new certificate")
 	}

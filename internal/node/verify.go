@@ -15,10 +15,15 @@ import (
 
 // Verify rechecks the records, the keys and the store of a stopped node, and opens none of their files for writing.
 // The node is sound if there is no error and the report lists no problems.
-func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(done, total uint64)) (report store.Report, err error) {
+func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(done, total uint64)) (store.Report, error) {
+	return VerifyApart(ctx, dir, "", log, progress)
+}
+
+// VerifyApart is Verify for a node that runs with Options.Data.
+func VerifyApart(ctx context.Context, dir, data string, log *slog.Logger, progress func(done, total uint64)) (report store.Report, err error) {
 	overlay := disk.NewOverlay(disk.ReadOnly) // for the records that agents' keys bring
 	defer func() { err = errors.Join(err, overlay.Close()) }()
-	f, err := openFolder(dir, overlay)
+	f, err := openFolder(dir, data, overlay)
 	if err != nil {
 		return report, err
 	}
@@ -35,7 +40,7 @@ func Verify(ctx context.Context, dir string, log *slog.Logger, progress func(don
 	if err := checkLevel(level); err != nil {
 		return report, err
 	}
-	problems := []error{identity.OpenKeyring(filepath.Join(f.dir, AgentsDir), f.registry, f.key.Name()).Reload()}
+	problems := []error{identity.OpenKeyring(filepath.Join(f.bundle, AgentsDir), f.registry, f.key.Name()).Reload()}
 	if unmarked != nil {
 		problems = append(problems, fmt.Errorf("%w; the next start writes it again", unmarked))
 	}

@@ -15,7 +15,7 @@ func (n *node) takeZone() error {
 	view := n.registry.View()
 	self := view.NodeOf(n.key.Enrolment())
 	if n.settings.Zone == "" && !self.Ephemeral && view.ZonesRequired() {
-		return fmt.Errorf(`the lab requires zones, and this node has none: add a line such as zone = "east" to %s`, filepath.Join(n.dir, SettingsFile))
+		return fmt.Errorf(`the lab requires zones, and this node has none: add a line such as zone = "east" to %s`, filepath.Join(n.bundle, SettingsFile))
 	}
 	if view.MayEnter(self, n.settings.Zone) {
 		n.key.Zone = n.settings.Zone

@@ -72,7 +72,7 @@ class Scripted(unittest.TestCase):
         self.assertEqual(parts, [whole[:1], whole[1:], whole[1:2], whole[2:]])
 
     def test_the_token_comes_from_a_file_unless_it_is_set(self):
-        file = self.enterContext(tempfile.NamedTemporaryFile(buffering=0))  # noqa: SIM115
+        file = self.enterContext(tempfile.NamedTemporaryFile(buffering=0))
         file.write(b"filed\n")
         transport = self.enterContext(patch("echomem.client.Transport"))
         for given, used in ("", "filed"), ("set", "set"):
