@@ -61,6 +61,13 @@ func TestAMixedLabThatLostEveryDiskWaitsForItsRestore(t *testing.T) {
 			for _, node := range l.All() {
 				same(t, "the first answer", agentOf(t, l, node, 0).awaitAnswer("/v1/claims/"+stored[0], nil).Code, http.StatusOK)
 			}
+
+			l.Kill(0) // beside sound disks, an empty one hides from nobody
+			l.Wipe(0)
+			l.Start(0)
+			l.AwaitReady(0)
+			time.Sleep(coverageExpires)
+			awaitWhole(l)
 		})
 	}
 }
