@@ -18,7 +18,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -29,6 +28,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -39,7 +39,8 @@ var (
 	batch   = flag.Int("batch", 1450, "claims in each batch of a refill")
 	wave    = flag.Int("wave", 150, "claims in each live wave")
 	sweep   = flag.Int("sweep", 4, "MiB of other memory to touch between waves, as a busy machine does; its time is not counted")
-	steps   = flag.String("steps", "refill,rebuild", "what to time, of refill, rebuild and live; a rebuild follows one of the others")
+	steps   = flag.String("steps", "refill,rebuild", "what to time: refill or live, and after that any of rebuild, rest and reads")
+	form    = flag.String("form", "packed", "how claims come and are stored: plain, packed, or later, when they come plain and are packed in the background")
 	profile = flag.String("profile", "", "write the CPU profile of the last step to this file")
 )
 
@@ -52,9 +53,11 @@ func main() {
 }
 
 type bench struct {
-	registry *identity.Registry
-	blocks   []claim.Block
-	untimed  time.Duration // CPU that was not the store's
+	registry   *identity.Registry
+	blocks     []claim.Block
+	dictionary *pack.Dictionary
+	batches    []sent        // of the step in hand
+	untimed    time.Duration // CPU that was not the store's
 }
 
 func run() (err error) {
@@ -109,16 +112,17 @@ func (b *bench) load() error {
 }
 
 func (b *bench) measure(step string) error {
-	fill, known := map[string]func(*store.Store) error{"refill": b.refill, "live": b.live, "rebuild": (*store.Store).Sync}[step]
-	if !known {
+	fill, known := map[string]func(*store.Store) error{"refill": b.refill, "live": b.live, "rebuild": (*store.Store).Sync, "rest": rest}[step]
+	if step == "reads" {
+		return b.reads()
+	} else if !known {
 		return fmt.Errorf("there is no step %q", step)
 	}
-	doomed := *dir
-	if step == "rebuild" {
-		doomed = filepath.Join(*dir, "index")
-	}
-	if err := os.RemoveAll(doomed); err != nil {
+	if err := os.RemoveAll(map[string]string{"refill": *dir, "live": *dir, "rebuild": filepath.Join(*dir, "index")}[step]); err != nil {
 		return err
+	}
+	if size := map[string]int{"refill": *batch, "live": *wave}[step]; size > 0 {
+		b.send(size)
 	}
 	if *profile != "" {
 		f, err := os.Create(*profile)
@@ -130,7 +134,7 @@ func (b *bench) measure(step string) error {
 		}
 	}
 	began, cpuBefore := time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-	s, err := store.Open(store.Options{Dir: *dir, Signers: b.registry})
+	s, err := b.open()
 	if err != nil {
 		return err
 	}
@@ -141,18 +145,18 @@ func (b *bench) measure(step string) error {
 	if err == nil && held != uint64(len(b.blocks)) {
 		err = fmt.Errorf("the store holds %d claims of %d", held, len(b.blocks))
 	}
-	fmt.Printf("%s on %d cores: %d claims, %.0f a second, %.2f µs of CPU each\n",
-		step, runtime.GOMAXPROCS(0), held, float64(held)/took.Seconds(), 1e6*cpu.Seconds()/float64(held))
+	fmt.Printf("%s on %d cores: %d claims, %.0f a second, %.2f µs of CPU and %d bytes of log each\n",
+		step, runtime.GOMAXPROCS(0), held, float64(held)/took.Seconds(), 1e6*cpu.Seconds()/float64(held), s.Stats().LogBytes/int64(held))
 	return errors.Join(err, s.Close())
 }
 
 func (b *bench) refill(s *store.Store) error {
 	stream := s.Stream()
 	var tickets []*store.Ticket
-	for rest := b.blocks; len(rest) > 0 || len(tickets) > 0; tickets = tickets[1:] {
-		for n := 0; len(rest) > 0 && len(tickets) < s.Depth(); rest = rest[n:] {
-			n = min(*batch, len(rest))
-			tickets = append(tickets, stream.Submit(rest[:n], store.IngestOptions{}))
+	rooms := make([][]byte, s.Depth())
+	for rest := b.batches; len(rest) > 0 || len(tickets) > 0; tickets = tickets[1:] {
+		for ; len(rest) > 0 && len(tickets) < len(rooms); rest = rest[1:] {
+			tickets = append(tickets, stream.Submit(b.receive(rest[0], &rooms[len(rest)%len(rooms)])))
 		}
 		if _, err := tickets[0].Wait(); err != nil {
 			return err
@@ -165,13 +169,14 @@ func (b *bench) live(s *store.Store) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	other := make([]byte, *sweep<<20)
-	for blocks := range slices.Chunk(b.blocks, *wave) {
+	var room []byte
+	for _, wave := range b.batches {
 		before := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		for i := 0; i < len(other); i += 64 {
 			other[i]++
 		}
 		b.untimed += cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - before
-		if _, err := s.Ingest(blocks, store.IngestOptions{}); err != nil {
+		if _, err := s.Ingest(b.receive(wave, &room)); err != nil {
 			return err
 		}
 	}

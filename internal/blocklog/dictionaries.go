@@ -18,7 +18,7 @@ import (
 var dictionarySuffixes = [...]string{".dictionary", ".dictionary-copy"}
 
 // dictionaryMemory is about what those of 200 million claims take.
-const dictionaryMemory = 64 << 20
+const dictionaryMemory = 80 << 20
 
 // dictionaries is those of a log, on the disk and in memory. It is safe for concurrent use.
 type dictionaries struct {

@@ -32,7 +32,8 @@ const (
 // ErrDamaged means that a record fails its checksum, or is not there.
 var ErrDamaged = errors.New("damaged record")
 
-// DamageError is ErrDamaged from a read. No record in its Span can be read. In a packed file that is all which the damage has taken there.
+// DamageError is ErrDamaged from a read. No record in its Span can be read. In a packed file that is the bad entries around the
+// one that was read, as far as the nearest fences. Others may lie beyond those.
 type DamageError struct {
 	Dir string
 	Span

@@ -66,8 +66,9 @@ type Log struct {
 	dropped  atomic.Pointer[dropped]
 	proposed *dropped
 
-	rewriting sync.Mutex // held for a Reclaim or a Pack; guards unsettled
+	rewriting sync.Mutex // held for a Reclaim or a Pack; guards the next two
 	unsettled bool
+	lastTrial trialOutcome
 
 	packing      atomic.Bool
 	dictionaries *dictionaries

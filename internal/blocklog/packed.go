@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"sort"
 	"sync"
 
 	"tallowreach.example/echomem/internal/pack"
@@ -19,23 +18,23 @@ import (
 //	header:  as a segment's, with packedVersion
 //	entries
 //	trailer: fences | the ids of the dictionaries that its frames need | totals | CRC-32C of the trailer
-//	fence:   an entry's position u64 | its offset u32
 //
 // Only the last file may lack its trailer. All that a trailer says can be found again from the entries.
 const (
 	packedSuffix  = ".log"
 	packedVersion = 3
 
-	packedFenceSize = 12
-	// A read takes all from one fence to the next. They are closer among plain entries, which are few and often read.
-	plainFenceGap, frameFenceGap = 4 << 10, 16 << 10
+	// A read takes all from one fence to the next, which is one full frame, or else about fenceGap bytes.
+	fenceGap = 3 << 10
+	// usualFrame is the plain size of those that Pack leaves.
+	usualFrame = 12 << 10
 )
 
 type totals struct {
 	To, End Position // of the file's range, and of its last record
 	// Plain adds up the Size of the records. Loose is about how many bytes Pack would gain.
-	Plain, Loose       int64
-	EntriesEnd, Fences int64
+	Plain, Loose           int64
+	EntriesEnd, FenceBytes int64
 }
 
 const totalsSize = 6 * 8
@@ -46,7 +45,7 @@ type packedFile struct {
 
 	mu sync.RWMutex // guards the rest, which changes only in the log's tail
 	totals
-	fences       []byte
+	fences       fences
 	dictionaries []pack.DictionaryID // in order of first use
 }
 
@@ -66,11 +65,6 @@ func (p *packedFile) now() totals {
 	return p.totals
 }
 
-func (p *packedFile) fence(i int) fence {
-	row := p.fences[i*packedFenceSize:]
-	return fence{Position(binary.LittleEndian.Uint64(row)), int64(binary.LittleEndian.Uint32(row[8:]))}
-}
-
 // note takes account of an entry that lies between two offsets.
 func (p *packedFile) note(e *entry, from, to int64) {
 	p.mu.Lock()
@@ -79,16 +73,16 @@ func (p *packedFile) note(e *entry, from, to int64) {
 	for i := range e.records {
 		plain += int64(e.records[i].Size())
 	}
-	gap, loose := int64(plainFenceGap), plain/2
+	loose := plain / 2
 	if e.frame != nil {
-		gap, loose = frameFenceGap, max(0, frameOverhead-frameOverhead*plain/frameFenceGap)
+		loose = max(0, frameOverhead-frameOverhead*plain/usualFrame)
 		if id, _ := pack.DictionaryOf(e.frame); !slices.Contains(p.dictionaries, id) {
 			p.dictionaries = append(p.dictionaries, id)
 		}
 	}
-	if p.Fences == 0 || from >= p.fence(int(p.Fences-1)).offset+gap {
-		p.fences = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(p.fences, uint64(e.records[0].Position)), uint32(from))
-		p.Fences++
+	if p.fences.count == 0 || from >= p.fences.last.offset+fenceGap {
+		p.fences.add(fence{e.records[0].Position, from})
+		p.FenceBytes = int64(len(p.fences.steps))
 	}
 	p.Plain, p.Loose, p.End, p.EntriesEnd = p.Plain+plain, p.Loose+loose, e.end(), to
 }
@@ -108,21 +102,13 @@ func (s *segment) between(at Position) (before, after fence) {
 	p := s.packed
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	before, after = fence{s.From, int64(segmentHeaderSize)}, fence{s.To, max(p.EntriesEnd, int64(segmentHeaderSize))}
-	i := sort.Search(int(p.Fences), func(i int) bool { return p.fence(i).position > at })
-	if i > 0 {
-		before = p.fence(i - 1)
-	}
-	if i < int(p.Fences) {
-		after = p.fence(i)
-	}
-	return before, after
+	return p.fences.between(at, fence{s.From, int64(segmentHeaderSize)}, fence{s.To, max(p.EntriesEnd, int64(segmentHeaderSize))})
 }
 
 // writeTrailer ends the file with its trailer, and does not flush it.
 func (s *segment) writeTrailer() error {
 	p := s.packed
-	b := slices.Clone(p.fences)
+	b := slices.Clone(p.fences.steps)
 	for _, id := range p.dictionaries {
 		b = append(b, id[:]...)
 	}
@@ -167,11 +153,11 @@ func (s *segment) loadTrailer() error {
 		return err
 	}
 	sum := crc32.Update(crc32.Checksum(lists, castagnoli), castagnoli, last[:totalsSize])
-	if sum != binary.LittleEndian.Uint32(last[totalsSize:]) || uint64(t.Fences) > uint64(len(lists)/packedFenceSize) {
+	if sum != binary.LittleEndian.Uint32(last[totalsSize:]) || uint64(t.FenceBytes) > uint64(len(lists)) {
 		return nil
 	}
-	p := &packedFile{finished: true, totals: t, fences: lists[:t.Fences*packedFenceSize]}
-	for ids := lists[len(p.fences):]; len(ids) >= len(pack.DictionaryID{}); ids = ids[len(pack.DictionaryID{}):] {
+	p := &packedFile{finished: true, totals: t, fences: parseFences(lists[:t.FenceBytes])}
+	for ids := lists[t.FenceBytes:]; len(ids) >= len(pack.DictionaryID{}); ids = ids[len(pack.DictionaryID{}):] {
 		p.dictionaries = append(p.dictionaries, pack.DictionaryID(ids))
 	}
 	s.packed = p

@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -9,10 +10,10 @@ import (
 )
 
 // The first dictionary is made from leastSample bytes of claims. Another is tried each time that this node has packed
-// several times what the log holds, or leastRenewal, or in a large log half of its size. So 200 million claims have at most about 40.
+// several times what the log holds, or leastRenewal, or in a large log its size. So 200 million claims have at most about 30.
 const leastSample, leastRenewal = 256 << 10, 48 << 20
 
-func (l *Log) renewalBytes() int64 { return max(min(6*l.renewedAt.Load(), leastRenewal), l.Bytes()/2) }
+func (l *Log) renewalBytes() int64 { return max(min(6*l.renewedAt.Load(), leastRenewal), l.Bytes()) }
 
 // resumeDictionary goes on with the last one that the files began to use.
 func (l *Log) resumeDictionary() {
@@ -62,17 +63,36 @@ func (l *Log) renew(ctx context.Context, last *segment, old *pack.Dictionary) er
 	if err != nil {
 		return err
 	}
-	d := pack.Train(sample)
-	if old != nil && d != nil {
-		before, after := packedShare(old, trial), packedShare(d, trial)
-		room := len(dictionarySuffixes) * len(d.Bytes())
-		l.renewedAt.Store(l.Bytes())
-		if after > 0.98*before || (before-after)*float64(l.renewalBytes()) < 1.5*float64(room) {
-			d = old
-		}
+	best, now := old, trialOutcome{share: 1, sampled: bytesOf(sample)}
+	if old != nil {
+		now.share = packedShare(old, trial)
 	}
-	l.useDictionary(d)
+	if old == nil || math.Abs(now.share-l.lastTrial.share) > 0.04*now.share || now.sampled > l.lastTrial.sampled*3/2 {
+		l.renewedAt.Store(l.Bytes())
+		if d := pack.Train(sample); d != nil {
+			share, room := packedShare(d, trial), len(dictionarySuffixes)*len(d.Bytes())
+			if old == nil || share < 0.98*now.share && (now.share-share)*float64(3*l.renewalBytes()) > float64(room) {
+				best, now.share = d, share
+			}
+		}
+		l.lastTrial = now
+	}
+	l.useDictionary(best)
 	return nil
+}
+
+// trialOutcome is the share of their size that a dictionary left of some claims, and how large a sample there was. While
+// both stay about the same, no new one is made.
+type trialOutcome struct {
+	share   float64
+	sampled int
+}
+
+func bytesOf(blocks []claim.Block) (bytes int) {
+	for i := range blocks {
+		bytes += blocks[i].Size()
+	}
+	return bytes
 }
 
 // retire sees to it that nothing more is packed with any of some dictionaries. It needs rewriting.
@@ -91,14 +111,11 @@ func (l *Log) hasSample() bool {
 }
 
 func packedShare(d *pack.Dictionary, blocks []claim.Block) float64 {
-	packed, plain := 1, 1
+	packed := 1
 	for _, f := range pack.NewPacker(d, pack.Light).Pack(blocks) {
 		packed += len(f.Bytes)
-		for i := range f.Blocks {
-			plain += f.Blocks[i].Size()
-		}
 	}
-	return float64(packed) / float64(plain)
+	return float64(packed) / float64(1+bytesOf(blocks))
 }
 
 // sample draws evenly from the claims that are not dropped in a file, and in as many around it as a full sample needs.
@@ -106,16 +123,17 @@ func packedShare(d *pack.Dictionary, blocks []claim.Block) float64 {
 func (l *Log) sample(ctx context.Context, last *segment) (sample, trial []claim.Block, err error) {
 	all := l.segments()
 	end := slices.Index(all, last) + 1
+	wanted := min(max(l.PlainBytes()/6, pack.FullSample/2), pack.FullSample) // a small node has little memory
 	first, total := end, int64(0)
-	for ; first > 0 && total < pack.FullSample; first-- {
+	for ; first > 0 && total < wanted; first-- {
 		total += l.livePlain(all[first-1])
 	}
-	for ; end < len(all) && total < pack.FullSample; end++ {
+	for ; end < len(all) && total < wanted; end++ {
 		total += l.livePlain(all[end])
 	}
 	var credit int64
 	draw := func(r Record, _ bool) error {
-		credit += pack.FullSample
+		credit += wanted
 		if credit < total {
 			return nil
 		}

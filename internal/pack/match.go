@@ -14,7 +14,7 @@ const (
 	multiplier  = 0x9e3779b97f4a7c15
 
 	// A longCopy is taken without a look for a better one at the next place.
-	longCopy = 16
+	longCopy = 32
 	// worthLeaning is how much longer a copy from an earlier payload must be than any other.
 	worthLeaning = 24
 )

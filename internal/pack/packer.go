@@ -9,17 +9,17 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// Effort is how hard a Packer tries.
+// Effort is how many places of the dictionary a Packer tries for each copy.
 type Effort uint8
 
-// Light leaves about 3% more bytes than Thorough, in two thirds of the time.
+// Light leaves about 5% more bytes than Thorough, in three quarters of the time.
 const (
-	Light Effort = iota + 1
-	Thorough
+	Light    Effort = 1
+	Thorough Effort = 4
 )
 
-// Packer makes frames. It is not safe for concurrent use. The Packers of one dictionary share an index of up to 4 MiB,
-// which takes some 40 ms to make and goes with the last of them. So keep one while there is work.
+// Packer makes frames. It is not safe for concurrent use. The Packers of one dictionary share an index of up to 10 MiB,
+// which takes up to 0.1 s to make and goes with the last of them. So keep one while there is work.
 type Packer struct {
 	dictionary  *Dictionary
 	encoder     encoder

@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	// FullSample is the bytes of payloads beyond which Train gains little.
-	FullSample = 8 << 20
+	// FullSample is the bytes of payloads that give the largest dictionary, of 2 MiB. Half of that gives half the size, and 4% more bytes a claim.
+	FullSample = 16 << 20
 
 	// A dictionary's text is pieces of a sample's, up to a share of it and up to a size.
-	pieceSize, textShare, fullText = 256, 5, 1 << 20
+	pieceSize, textShare, fullText = 256, 6, mostContent - 4<<10
 	// One claim in heldOut gives no text, so that the tables fit claims which the dictionary has not seen.
 	heldOut = 8
 )
 
-// Train makes a dictionary from a sample of claims, the newest last. A FullSample takes about 0.3 s.
+// Train makes a dictionary from a sample of claims, the newest last. A FullSample takes about 0.5 s.
 func Train(sample []claim.Block) *Dictionary {
 	sightings := map[uint64]int{}
 	isCommon := func(noise []byte) bool {
@@ -96,7 +96,7 @@ func huffmanFor(literals []byte) []byte {
 // cover picks up to so many pieces of a text, the best last, as zstd's FastCover does. From each of as many stretches
 // it takes the piece whose strings of 8 bytes are commonest, among those that no other piece has.
 func cover(text []byte, stretches int) (picked []byte) {
-	const hashBits, shuffle = 21, 7919 // a prime above any number of stretches
+	const hashBits, shuffle = 21, 8209 // a prime above any number of stretches
 	if stretches == 0 {
 		return nil
 	}
