@@ -3,6 +3,8 @@
 package test
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"os"
@@ -137,17 +139,20 @@ func TestALabThatItsAgentsHaveFilledAnswersReadsAndNeedsNoGrace(t *testing.T) {
 		l.AwaitReady(l.All()...)
 		agentOf(t, l, 0, 0).observeMany("young", 20)
 		claims := 20
-		for node := range l.Nodes {
-			for a := agentOf(t, l, node, 0); ; claims++ {
-				request := dated(observation(fmt.Sprint("large ", claims)), 48*time.Hour)
-				request.Body = strings.Repeat("x", 60_000)
-				if reply := a.try(http.MethodPost, "/v1/claims", request, nil); reply.Code/100 != 2 {
-					wantProblem(t, reply, http.StatusInsufficientStorage)
-					break
+		for before := 0; claims > before; time.Sleep(coverageExpires) { // packing frees some room in each rest
+			before = claims
+			for node := range l.Nodes {
+				for a := agentOf(t, l, node, 0); ; claims++ {
+					request, noise := dated(observation(fmt.Sprint("large ", claims)), 48*time.Hour), make([]byte, 45_000)
+					_, _ = rand.Read(noise)
+					request.Body = base64.StdEncoding.EncodeToString(noise)
+					if reply := a.try(http.MethodPost, "/v1/claims", request, nil); reply.Code/100 != 2 {
+						wantProblem(t, reply, http.StatusInsufficientStorage)
+						break
+					}
 				}
 			}
 		}
-		time.Sleep(coverageExpires)
 		for node := range l.Nodes {
 			agentOf(t, l, node, 0).call(http.StatusOK, http.MethodGet, "/v1/findings", nil, nil)
 		}

@@ -28,7 +28,7 @@ type Pace struct {
 
 // Pack does the next piece of a packing log's upkeep, and reports whether there was any. It renews the dictionary, or
 // replaces one file that has plain records or small frames. Readers and Append need not stop. It leaves alone a
-// file that is damaged, or that the disk has no room to copy twice over.
+// file that is damaged, or whose packed copy would take half of the free room.
 func (l *Log) Pack(ctx context.Context, pace Pace) (found bool, err error) {
 	l.rewriting.Lock()
 	defer l.rewriting.Unlock()
@@ -45,7 +45,7 @@ func (l *Log) Pack(ctx context.Context, pace Pace) (found bool, err error) {
 		fallthrough
 	case s != nil && l.renewalDue(2*s.loose()):
 		pace.Widen()
-		if err := l.renew(ctx, s, l.current.Load()); err != nil || !l.worthPacking(s, pace.Idle) || s.storedSize() > room {
+		if err := l.renew(ctx, s, l.current.Load()); err != nil || !l.worthPacking(s, pace.Idle) || s.packedSize() > room {
 			return false, err
 		}
 	}
@@ -54,7 +54,7 @@ func (l *Log) Pack(ctx context.Context, pace Pace) (found bool, err error) {
 	} else if err := l.leaveTail(s); err != nil {
 		return false, err
 	}
-	inputs := l.withSmallBefore(s, room, func(s *segment) int64 { return s.size.Load() - s.loose() })
+	inputs := l.withSmallBefore(s, room, (*segment).packedSize)
 	return true, l.packFiles(ctx, inputs, pace)
 }
 
@@ -74,6 +74,8 @@ func (s *segment) loose() int64 {
 	return s.size.Load() / 2
 }
 
+func (s *segment) packedSize() int64 { return s.size.Load() - s.loose() }
+
 func (l *Log) worthPacking(s *segment, idle bool) bool {
 	loose := s.loose()
 	if loose <= s.size.Load()/worthPacking || s.unpackable {
@@ -88,7 +90,7 @@ func (l *Log) loosest(idle bool) (_ *segment, room int64, err error) {
 	for _, s := range l.segments() {
 		if !l.worthPacking(s, idle) {
 			continue
-		} else if free, err := l.fs.Free(l.dir); err != nil || s.storedSize() <= int64(free/2) {
+		} else if free, err := l.fs.Free(l.dir); err != nil || s.packedSize() <= int64(free/2) {
 			return s, int64(free / 2), err
 		}
 	}

@@ -1,5 +1,7 @@
 package blocklog
 
+import "slices"
+
 // fromEntry reads a record of a packed file, if it is in the window.
 func (r *Reader) fromEntry(at Position) (Record, bool) {
 	i := r.entry.find(at)
@@ -9,8 +11,16 @@ func (r *Reader) fromEntry(at Position) (Record, bool) {
 	if i < 0 {
 		return Record{}, false
 	}
-	record, err := r.entry.record(i, r.detail, r.log.dictionaries, &r.room)
+	record, err := r.record(i)
 	return record, err == nil
+}
+
+func (r *Reader) record(i int) (Record, error) {
+	record, err := r.entry.record(i, r.detail, r.log.dictionaries, &r.room)
+	if r.entry.frame == nil && r.spare != nil {
+		record.Payload = slices.Clip(slices.Clone(record.Payload))
+	}
+	return record, err
 }
 
 // hopTo opens the window's last entry that starts at or before a position. It trusts the lengths on the way.
@@ -50,7 +60,7 @@ func (r *Reader) pastDamage(at Position) (Record, error) {
 		if !lost.has(entryPosition(r.window[offset:])) || !r.openEntry(offset) {
 			continue
 		} else if i := r.entry.find(at); i >= 0 {
-			return r.entry.record(i, r.detail, r.log.dictionaries, &r.room)
+			return r.record(i)
 		}
 		for _, other := range r.entry.records {
 			if other.End() <= at {

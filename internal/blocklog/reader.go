@@ -29,6 +29,7 @@ type Reader struct {
 	entry       entry
 	entryOffset int
 	room        []byte // for payloads
+	spare       []byte // for windows
 }
 
 // Reader returns a new Reader.
@@ -109,7 +110,10 @@ func (r *Reader) fill(s *segment, at Position, bytes int) error {
 	}
 	size := int(max(to-from, 0))
 	var window []byte
-	if r.reused == nil {
+	if r.reused == nil && s.packed != nil && r.detail == Unpacked { // whose payloads are never in the window
+		r.spare = slices.Grow(r.spare[:0], size)
+		window = r.spare[:size]
+	} else if r.reused == nil {
 		window = make([]byte, size)
 	} else {
 		*r.reused = slices.Grow((*r.reused)[:0], size)

@@ -72,7 +72,7 @@ func Open(o Options) (*Store, error) {
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.stranded.wanted, func() error { s.ExpireStranded(ctx); return nil }) })
 	s.workers.Go(func() { s.scrub(ctx) })
-	s.workers.Go(func() { s.health.watchRoom(ctx) })
+	s.workers.Go(func() { s.watchRoom(ctx) })
 	s.workers.Go(func() { s.keepArrivals(ctx) })
 	s.workers.Go(func() { s.packLog(ctx) })
 	signal(s.wantReclaim)

@@ -88,7 +88,7 @@ func (s *Store) startPackingIfAllowed() {
 }
 
 // packLog packs what came plain. While claims come it takes a fifth of a core, or a whole one if there are several to
-// spare, and once they stop half of all. A file that it cannot pack stays as it is.
+// spare, and once they stop half of all. It waits for the end of a backlog. A file that it cannot pack stays as it is.
 func (s *Store) packLog(ctx context.Context) {
 	head, changed := s.Head(), time.Now()
 	idle := func() bool {
@@ -104,12 +104,19 @@ func (s *Store) packLog(ctx context.Context) {
 		s.options.Widen()
 		return min(max(runtime.GOMAXPROCS(0)/2, 1), mostPackers)
 	}
-	// A reclaim waits for the file in hand.
-	urgent := func() bool { return idle() || s.compactor.Owes() || runtime.GOMAXPROCS(0) >= leastCoresToFork }
+	yields := func() bool {
+		return s.checkpoints.backlog.Load() && s.log.Loose() < mostPutOff && !s.health.hasUnder(4*s.log.Loose())
+	}
+	urgent := func() bool {
+		for yields() && !s.compactor.Owes() && ctx.Err() == nil { // a reclaim waits for the file in hand
+			_ = pause.For(ctx, packingRest/4)
+		}
+		return idle() || s.compactor.Owes() || runtime.GOMAXPROCS(0) >= leastCoresToFork
+	}
 	for rest := packingRest; pause.For(ctx, rest) == nil; {
 		s.startPackingIfAllowed()
 		rest = packingRest
-		if s.Writable() != nil {
+		if s.Writable() != nil || yields() {
 			continue
 		}
 		switch found, err := s.log.Pack(pause.Paced(ctx, urgent), blocklog.Pace{Idle: idle(), Workers: workers, Widen: s.options.Widen}); {
@@ -128,3 +135,6 @@ func (s *Store) packLog(ctx context.Context) {
 
 // An idle store packs on several cores once that would gain so many bytes.
 const leastForWorkers, mostPackers = 8 << 20, 8
+
+// mostPutOff is the gain, in bytes, beyond which packing goes on even during a backlog.
+const mostPutOff = 512 << 20

@@ -84,10 +84,11 @@ func (h *health) hasUnder(bytes int64) bool {
 
 // watchRoom keeps Full true to the disk while nothing is published here. A lab in which all are Full loses a policy's grace,
 // so a store that takes no claims becomes so only if it has next to no room.
-func (h *health) watchRoom(ctx context.Context) {
-	for was := h.logBytes(); pause.For(ctx, time.Second) == nil; {
-		now := h.logBytes()
-		if now != was || h.crowded.Load() || h.hasUnder(noRoom) {
+func (s *Store) watchRoom(ctx context.Context) {
+	h, taken := s.health, func() int64 { return s.log.PlainBytes() + s.poolLog.Bytes() }
+	for was := taken(); pause.For(ctx, time.Second) == nil; {
+		now := taken()
+		if now > was || h.crowded.Load() || h.hasUnder(noRoom) {
 			h.measureRoom()
 		}
 		was = now
@@ -155,7 +156,7 @@ func (s *Store) indexBytes() (written, owed int64) {
 	return s.db.DiskBytes(), s.writer.unflushed.Load() + s.writer.frozen.Load()
 }
 
-// logBytes takes a small log at its plain size, since the claims in flight may come plain however well it has packed.
+// logBytes is never too few for a reserve merely because the log has packed well.
 func (s *Store) logBytes() int64 {
-	return max(s.log.Bytes(), min(s.log.PlainBytes(), 4*mostInFlight-1)) + s.poolLog.Bytes()
+	return max(s.log.Bytes(), min(s.log.PlainBytes(), leastReserved)) + s.poolLog.Bytes()
 }
