@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +30,7 @@ func TestFullDisk(t *testing.T) {
 		wantFull := func() {
 			t.Helper()
 			request := observation("large")
-			request.Body = strings.Repeat("x", 60_000)
+			request.Body = largeBody()
 			for range 5000 { // room that the store had already taken may be used up first
 				var c httpapi.Claim
 				if reply := a.try(http.MethodPost, "/v1/claims", request, &c); reply.Code/100 != 2 {

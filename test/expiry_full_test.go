@@ -3,8 +3,6 @@
 package test
 
 import (
-	"crypto/rand"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"os"
@@ -27,7 +25,7 @@ func withOneFullDisk(t *testing.T, binary string) (l *lab.Lab, free func()) {
 	a, large := agentOf(t, l, 1, 0), observations("old", 100)
 	for i := range large {
 		large[i] = dated(large[i], 48*time.Hour)
-		large[i].Body = strings.Repeat("x", 60_000)
+		large[i].Body = largeBody()
 	}
 	a.batchAs(httpapi.Stored, large...)
 	a.observeMany("young", 20)
@@ -143,9 +141,8 @@ func TestALabThatItsAgentsHaveFilledAnswersReadsAndNeedsNoGrace(t *testing.T) {
 			before = claims
 			for node := range l.Nodes {
 				for a := agentOf(t, l, node, 0); ; claims++ {
-					request, noise := dated(observation(fmt.Sprint("large ", claims)), 48*time.Hour), make([]byte, 45_000)
-					_, _ = rand.Read(noise)
-					request.Body = base64.StdEncoding.EncodeToString(noise)
+					request := dated(observation(fmt.Sprint("large ", claims)), 48*time.Hour)
+					request.Body = largeBody()
 					if reply := a.try(http.MethodPost, "/v1/claims", request, nil); reply.Code/100 != 2 {
 						wantProblem(t, reply, http.StatusInsufficientStorage)
 						break

@@ -140,7 +140,7 @@ func TestAFullDiskGivesNoOldCountAndVouchesForNobody(t *testing.T) {
 		finding, revoke := ghost(t, l, 0)
 		fill()
 		large := observation("large")
-		large.Body = strings.Repeat("x", 60_000)
+		large.Body = largeBody()
 		for range 100 {
 			agentOf(t, l, 1, 0).publish(large)
 		}

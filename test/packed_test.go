@@ -3,6 +3,8 @@
 package test
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +14,13 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 )
+
+// largeBody returns 60,000 bytes, of which packing saves only a quarter.
+func largeBody() string {
+	noise := make([]byte, 45_000)
+	_, _ = rand.Read(noise)
+	return base64.StdEncoding.EncodeToString(noise)
+}
 
 func TestAPackedLogIsReadVerifiedAndRepaired(t *testing.T) {
 	t.Parallel()

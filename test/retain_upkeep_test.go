@@ -4,7 +4,6 @@ package test
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +29,7 @@ func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
 		for node := range l.Nodes {
 			for a := agentOf(t, l, node, 0); ; {
 				request, c := observation("large"), httpapi.Claim{}
-				request.Body, request.At = strings.Repeat("x", 60_000), lastWeek.Add(time.Duration(len(acknowledged))*time.Minute).String()
+				request.Body, request.At = largeBody(), lastWeek.Add(time.Duration(len(acknowledged))*time.Minute).String()
 				if reply := a.try(http.MethodPost, "/v1/claims", request, &c); reply.Code/100 != 2 {
 					wantProblem(t, reply, http.StatusInsufficientStorage)
 					break
@@ -77,7 +76,7 @@ func TestAPolicyReachesANodeWhoseDiskFilledWhileItWasIdle(t *testing.T) {
 				a, large := agentOf(t, l, 1, 0), observations("old", 100)
 				for i := range large {
 					large[i] = dated(large[i], 48*time.Hour)
-					large[i].Body = strings.Repeat("x", 60_000)
+					large[i].Body = largeBody()
 				}
 				a.batchAs(httpapi.Stored, large...)
 				a.observeMany("young", 20)
