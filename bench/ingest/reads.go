@@ -19,7 +19,7 @@ import (
 
 // reads times a start, reads of single claims and an export: first with no file cached, and then with all.
 func (b *bench) reads() (err error) {
-	ids := make([]claim.ID, 1000)
+	ids := make([]claim.ID, 4000)
 	for i := range ids {
 		_, ids[i], _ = claim.DecodeInPlace(b.blocks[rand.IntN(len(b.blocks))].Payload)
 	}
