@@ -107,9 +107,9 @@ func (c *Copies) advanceReach() {
 
 // tryZones looks for a sign of the other zones among the watermarks, and otherwise asks for one.
 func (c *Copies) tryZones() {
-	now, nodes := c.links.Now(), c.links.Roster().Nodes
-	for rank := range nodes {
-		if n := &nodes[rank]; c.suits(n, nil) {
+	now, nodes := c.links.Now(), c.links.Roster().View.Permanent()
+	for i := range nodes {
+		if n := &nodes[i]; c.suits(n, nil) {
 			c.reach.heardAt = max(c.reach.heardAt, c.reachedAt(n, c.host.Watermark(n)))
 		}
 	}
@@ -117,7 +117,9 @@ func (c *Copies) tryZones() {
 		c.reach = reach{heardAt: c.reach.heardAt}
 		return
 	}
-	if now < c.reach.triedAt+quietAfter {
+	// When watermarks are merely late, a whole idle fleet would fall on the few permanent nodes.
+	idle := c.links.Roster().Self.Ephemeral && len(c.requests) == 0
+	if idle || now < c.reach.triedAt+quietAfter {
 		return
 	}
 	c.reach.triedAt = now
