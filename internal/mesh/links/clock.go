@@ -68,9 +68,16 @@ func (t *Table) Patience(usual time.Duration) time.Duration { return usual + 2*t
 // Silent reports whether nothing has come on l for d, and otherwise asks to be woken then.
 func (t *Table) Silent(l *Link, d time.Duration) bool { return !l.held && t.Due(l.heard+d) }
 
-// Idle reports whether nothing has crossed l either way for d, and otherwise asks to be woken then.
+// Idle reports whether nothing but records has crossed l either way for d, and otherwise asks to be woken then.
 func (t *Table) Idle(l *Link, d time.Duration) bool {
-	return !l.held && t.Due(max(l.heard, l.spoke)+d)
+	return !l.held && t.Due(l.used+d)
+}
+
+// noteUse takes a message that crosses l. Records go to every link, so a fleet's changes of address would keep all open for ever.
+func (t *Table) noteUse(l *Link, message wire.Message) {
+	if _, records := message.(*wire.Records); !records {
+		l.used = t.now
+	}
 }
 
 // reading is the last that has come of a peer's monotonic clock, and when it came.

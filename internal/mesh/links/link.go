@@ -29,7 +29,9 @@ type Link struct {
 	// held is set while a job deals with the last frame, and writing until the driver has written all that was sent.
 	held, writing, awaited bool
 	heard, spoke           time.Duration
-	clock                  reading
+	// used is when anything but records last crossed it.
+	used  time.Duration
+	clock reading
 
 	// shared is the view whose records the peer has been sent.
 	shared *identity.View

@@ -52,6 +52,9 @@ func (t *Table) Work(run, done func()) {
 func (t *Table) WorkFor(l *Link, run, done func()) {
 	l.held = true
 	t.out.Jobs = append(t.out.Jobs, &Job{Holds: l.id, Run: run, done: func() {
+		if l.used >= l.heard {
+			l.used = t.now
+		}
 		l.held, l.heard = false, t.now
 		if !l.closed {
 			done()

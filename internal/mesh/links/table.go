@@ -175,12 +175,12 @@ func (t *Table) Admit(peer identity.Node) ID {
 	return l.id
 }
 
-// mostLinks leaves a permanent node room for a copy link from each ephemeral one.
+// mostLinks leaves a permanent node room for a copy link from each ephemeral one, and for that of the machine before it, until it is idle.
 func (t *Table) mostLinks() int {
 	if t.roster.Self.Ephemeral {
 		return maxLinks
 	}
-	return maxLinks + t.roster.Len() - t.roster.Permanent()
+	return maxLinks + 2*(t.roster.Len()-t.roster.Permanent())
 }
 
 // Sent notes that all messages for a link have been written, and reports whether any part was waiting for that.
@@ -198,6 +198,7 @@ func (t *Table) Send(l *Link, message wire.Message, fill wire.Fill) {
 func (t *Table) send(l *Link, message wire.Message, fill wire.Fill) {
 	if !l.closed {
 		l.spoke, l.writing = t.now, true
+		t.noteUse(l, message)
 		t.out.Sends = append(t.out.Sends, Send{l.id, message, fill})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 // newKey enrols a node. In a fleet it draws keys until the permanent nodes have the first ranks.
@@ -280,4 +281,19 @@ func TestAFleetDialsEmptySlotsSeldomAndFindsEachInTime(t *testing.T) {
 	b.start()
 	c := b.publish()
 	w.within(50*time.Second, "found", func() error { return unless(a.store.holds(c)) })
+}
+
+func TestAFleetThatKeepsMovingLeavesNoLinksBehind(t *testing.T) {
+	t.Parallel()
+	w := fleet(t, 3, 20, 0)
+	mover, gone := w.slots()[0], w.slots()[1:]
+	w.split(w.isolate(gone))
+	each(gone, (*node).reinstall)
+	for i := range 100 {
+		mover.moveTo(fmt.Sprint("zone", i))
+		w.run(time.Second)
+	}
+	for _, n := range w.permanent() {
+		atMost(t, "copy links among four nodes", n.connections(wire.Copy), 6)
+	}
 }
