@@ -20,7 +20,7 @@ taken again on the same code. What was tried and taken out between the two, as i
 
 ## Why, and what it cost
 
-`store/query` had 51 files and 7,221 lines, and `Store` embedded it, so the store's methods included every read. Now the store knows no reader but one
+`store/query` had 50 files and 7,221 lines, and `Store` embedded it, so the store's methods included every read. Now the store knows no reader but one
 observer of drops, which watches need.
 
 We chose the seams by having the type checker list each name that would cross one.
