@@ -168,3 +168,34 @@ func TestRunsThatNobodySharesTakeNoWalk(t *testing.T) {
 	must(t, err)
 	w.equal("what a copy of the first run is a copy of", r.CopyOf.ID, w.claims[0].id)
 }
+
+func TestAnExplanationReadsFewOfItsSubjectsNotes(t *testing.T) {
+	const notes = 20_000
+	w := newWorld(t, 1, 4)
+	options := w.options(disktest.New())
+	options.KeepPlain = func() bool { return true } // with the reopening, so that nothing else allocates
+	s := open(t, options)
+	note := func(by int, body string) *made {
+		return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: "libfoo", Body: body})
+	}
+	all := []*made{w.observe(0, "libfoo"), note(0, "Strong"), note(1, "Strong"), note(0, "ÄLIKE"), note(2, "älike")}
+	for i := range notes {
+		all = append(all, note(i%4, fmt.Sprint("note ", i)))
+	}
+	ingest(t, s, all...)
+	must(t, s.Close())
+	s = open(t, options)
+	for _, c := range []struct {
+		of      *made
+		similar int
+	}{{all[0], 0}, {all[3], 1}} {
+		took := allocated(func() {
+			e, err := s.ExplainFinding(t.Context(), findingOf(c.of), 1)
+			must(t, err)
+			w.equal("the strongest rival, the similar ones and more", fmt.Sprint(e.Rivals[0].Body, len(e.Similar), e.More), fmt.Sprint("Strong", c.similar, true))
+		})
+		if took > 100*notes {
+			t.Errorf("it took %d bytes for each note", took/notes)
+		}
+	}
+}

@@ -19,19 +19,21 @@ type kin struct {
 	card tally.Card
 }
 
-// eachKin calls fn for every kin of a finding, or ends with the context's error.
-func (e *Explanation) eachKin(v *query.View, finding uint64, fn func(*kin) error) (err error) {
+// eachKin calls fn for every kin of a finding whose card matters, or ends with the context's error.
+func (e *Explanation) eachKin(v *query.View, finding uint64, matters func(*tally.Card) bool, fn func(*kin) error) (err error) {
 	const batch = 1000
 	read := 0
 	visit := v.Holding(func(other uint64) bool {
+		read++
+		if err = v.Pace(read); err != nil || !matters(v.Card) {
+			return err == nil
+		}
 		k := &kin{card: *v.Card}
 		if k.Stage, err = v.Latest(other); err == nil && !k.Dead && other != finding {
 			if k.Finding, err = v.Numbers(&k.Stage, v.Census, true); err == nil {
 				err = fn(k)
 			}
 		}
-		read++
-		err = cmp.Or(err, v.Pace(read))
 		return err == nil
 	})
 	filed := tally.Filed(e.Finding.Subject)
@@ -61,6 +63,11 @@ func byStrength(a, b query.Finding) int {
 // mayTake reports whether a finding's numbers leave it a chance.
 func (s *strongest) mayTake(f *query.Finding) bool { return s.cut == nil || byNumbers(f, s.cut) <= 0 }
 
+// mayTakeCard is mayTake by the most that a card allows, which costs no read.
+func (s *strongest) mayTakeCard(c *tally.Card) bool {
+	return !c.Whole || c.Step.Irregular || s.mayTake(&query.Finding{Count: int(c.Step.Own.Size), LastAt: c.Step.Last.At})
+}
+
 func (s *strongest) add(f query.Finding) {
 	if s.cut != nil && byStrength(f, *s.cut) > 0 {
 		return
@@ -80,7 +87,10 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 	}
 	own, rivals, similar, latest := &e.Finding, strongest{limit: limit}, strongest{limit: limit}, map[string][]word{}
 	subject, verdict, tag := claim.NormalSubject(own.Subject), claim.NormalVerdict(own.Verdict), tally.TagOf(own.Verdict)
-	err = e.eachKin(v, s.Number, func(k *kin) error {
+	body := tally.BodyTagOf(own.Body)
+	// A finding with no verdict is nobody's change of mind.
+	matters := func(c *tally.Card) bool { return c.BodyTag == 0 || c.BodyTag == body || rivals.mayTakeCard(c) }
+	err = e.eachKin(v, s.Number, matters, func(k *kin) error {
 		heard, err := e.mayHaveWitness(v, k)
 		if err == nil && !heard && k.card.Tag != tag && !rivals.mayTake(&k.Finding) {
 			return nil

@@ -41,14 +41,25 @@ type Card struct {
 	Tag     VerdictTag
 	// Subject and Verdict are as they were signed, or both empty.
 	Subject, Verdict string
+	// BodyTag is 0 if there is a verdict.
+	BodyTag BodyTag
 	// Head and Step, which is the last, hold only if Whole. The head's Last, Eldest, Start and Keyed are left out.
 	Head  Head
 	Step  Step
 	Whole bool
 }
 
-// A first card is the VerdictTag, the first step, its Cited if that is not its Own, and any verdict.
-const mostVerdict = 48 // a longer one is read from the log
+// BodyTag is never 0. Bodies whose tags differ do so in more than letter case.
+type BodyTag byte
+
+// BodyTagOf returns the tag of a body.
+func BodyTagOf(body string) BodyTag { return max(BodyTag(topicOf(body)), 1) }
+
+// A first card is the VerdictTag, the first step, its Cited if that is not its Own, and any verdict, or else noVerdict and the BodyTag.
+const (
+	mostVerdict = 48   // a longer one is read from the log
+	noVerdict   = 0xff // no UTF-8 holds it
+)
 
 func topicOfFirstCard(key, _ []byte) uint64 {
 	filed := appendUnshifted(make([]byte, 0, 256), SubjectEntry{key: key}.shifted())
@@ -61,7 +72,9 @@ func (t timeBase) appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) [
 	if s.Cited != s.Own {
 		b = appendNumbers(b, s.Cited.Ref, uint64(s.Cited.Size))
 	}
-	if f.asSigned() && len(c.Verdict) <= mostVerdict {
+	if c.Verdict == "" {
+		b = append(b, noVerdict, byte(BodyTagOf(c.Body)))
+	} else if f.asSigned() && len(c.Verdict) <= mostVerdict {
 		b = append(b, c.Verdict...)
 	}
 	return b
@@ -78,7 +91,9 @@ func (c *Card) readFirst(t timeBase, filed string, finding uint64, value []byte)
 	if cites && err == nil {
 		rest, err = readNumbers(rest, origins[:])
 	}
-	if len(rest) > 0 {
+	if len(rest) == 2 && rest[0] == noVerdict {
+		c.BodyTag = BodyTag(rest[1])
+	} else if len(rest) > 0 {
 		c.Subject, c.Verdict = filed, string(rest)
 	}
 	c.Step.start(lineage.Origins{Ref: origins[0], Size: uint32(origins[1])})
