@@ -667,6 +667,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1020. A crash and a new address left a node uncovered](bugs/1020-a-crash-and-a-new-address.md)
 - [1031. One bad page rebuilds the whole index (open)](bugs/1031-one-bad-page-rebuilds-the-index.md)
 - [1033. `min_count` between levels, and the first search, were slow in a large store](bugs/1033-min-count-and-first-search-at-size.md)
+- [1034. Years of records slowed every change](bugs/1034-years-of-records.md)
 - [1120. A crowded lab stores half of its capacity in a heavy overload (open)](bugs/1120-a-crowded-lab-stores-half-in-an-overload.md)
 - [1121. A quiet publish waits where every core is full (open)](bugs/1121-a-quiet-publish-waits-on-full-cores.md)
 - [1200. Excerpts of a process that goes on after an error counted twice](bugs/1200-excerpts-of-a-recovering-process.md)

@@ -57,6 +57,15 @@ func (v *Verifier) Verify(message []byte, signature Signature) bool {
 	return tables != nil && ed25519.VerifyExpanded(tables, message, signature[:])
 }
 
+// VerifyAll reports whether Verify would accept each of some signatures, for a fraction of its cost. Messages may have any length.
+func (v *Verifier) VerifyAll(messages [][]byte, signatures []Signature) bool {
+	var batch ed25519.BatchVerifier
+	for i := range messages {
+		batch.AddExpanded(v.tables(), messages[i], signatures[i][:])
+	}
+	return len(messages) == 0 || batch.VerifyBatchOnly(nil)
+}
+
 // Batch checks many signatures for a fraction of the cost of checking each.
 // The zero value is an empty batch, and it is worth keeping for the next.
 type Batch struct {

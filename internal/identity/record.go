@@ -230,8 +230,19 @@ func idOf(encoded []byte) claim.EnrolmentID {
 
 func (r *record) payload() []byte { return r.encoded[:len(r.encoded)-len(sig.Signature{})] }
 
+func (r *record) signature() sig.Signature { return sig.Signature(r.encoded[len(r.payload()):]) }
+
 // verify checks all that decodeRecord leaves out.
 func (r *record) verify(lab claim.LabID, signer *sig.Verifier) error {
+	err := r.checkContent(lab)
+	if err == nil && !signer.Verify(signedMessage(r.payload()), r.signature()) {
+		return errors.New("its signature is wrong")
+	}
+	return err
+}
+
+// checkContent is verify but for the signature.
+func (r *record) checkContent(lab claim.LabID) error {
 	if err := r.validate(); err != nil {
 		return err
 	}
@@ -240,9 +251,6 @@ func (r *record) verify(lab claim.LabID, signer *sig.Verifier) error {
 	}
 	if r.Lab != lab {
 		return fmt.Errorf("it belongs to lab %s, and this is lab %s", r.Lab, lab)
-	}
-	if !signer.Verify(signedMessage(r.payload()), sig.Signature(r.encoded[len(r.payload()):])) {
-		return errors.New("its signature is wrong")
 	}
 	return nil
 }

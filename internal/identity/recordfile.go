@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,13 +17,15 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// A registry's folder has two files of one format. BundledFile holds what was
+// A registry's folder has up to three files of one format. BundledFile holds what was
 // known when the node was enrolled; it never changes, so the nodes of one
 // machine can share it. learnedFile holds the rest, and is replaced whole: a
-// crash cannot tear it, so a wrong checksum always means damage.
+// crash cannot tear it, so a wrong checksum always means damage. Once it is large, the
+// newest records gather in recentFile, so that a change writes little.
 const (
 	BundledFile = "bundled"
 	learnedFile = "learned"
+	recentFile  = "recent"
 )
 
 // recordFile is stored as CBOR, followed by a big-endian CRC-32C of that.
@@ -44,43 +47,88 @@ func (r *Registry) Bundled() ([]byte, error) {
 
 // Open loads the registry kept in dir, which must hold a BundledFile.
 func Open(fsys disk.FS, dir string) (*Registry, error) {
-	authority, bundled, err := readRecordFile(fsys, filepath.Join(dir, BundledFile))
+	authority, records, err := readRecordFile(fsys, filepath.Join(dir, BundledFile))
 	if err != nil {
 		return nil, err
 	}
-	learnedPath := filepath.Join(dir, learnedFile)
-	learnedAuthority, learned, err := readRecordFile(fsys, learnedPath)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return nil, err
-	case learnedAuthority != authority:
-		return nil, fmt.Errorf("%s belongs to another lab than the file beside it", learnedPath)
+	folder := recordFolder{fsys, dir, authority, map[claim.EnrolmentID]home{}}
+	folder.place(records, inBundle)
+	for _, name := range []string{learnedFile, recentFile} {
+		path := filepath.Join(dir, name)
+		theirs, more, err := readRecordFile(fsys, path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, err
+		case theirs != authority:
+			return nil, fmt.Errorf("%s belongs to another lab than the file beside it", path)
+		}
+		more = slices.DeleteFunc(more, func(r *record) bool { return folder.homes[r.id] != inRecent })
+		records = append(records, more...)
+		if name == learnedFile {
+			folder.place(more, inLearned)
+		}
 	}
-	// A killed process may have renamed the file and not yet made that durable.
+	// A killed process may have renamed a file and not yet made that durable.
 	if err := fsys.SyncDir(dir); err != nil {
 		return nil, err
 	}
-
-	inBundle := make(map[claim.EnrolmentID]bool, len(bundled))
-	for _, r := range bundled {
-		inBundle[r.id] = true
-	}
-	records := bundled
-	for _, r := range learned {
-		if !inBundle[r.id] {
-			records = append(records, r)
-		}
-	}
 	registry := newRegistry(authority, records)
-	registry.save = func(view *View) error {
-		content, err := encodeRecordFile(authority, encodedWhere(view.records, func(r *record) bool { return !inBundle[r.id] }))
-		if err != nil {
-			return err
-		}
-		return disk.WriteAtomic(fsys, learnedPath, content)
-	}
+	registry.save = folder.save
 	return registry, nil
+}
+
+// home says which file keeps a record.
+type home uint8
+
+const (
+	inRecent home = iota
+	inBundle
+	inLearned
+)
+
+type recordFolder struct {
+	fs        disk.FS
+	dir       string
+	authority sig.PublicKey
+	homes     map[claim.EnrolmentID]home
+}
+
+func (f recordFolder) place(records []*record, h home) {
+	for _, r := range records {
+		f.homes[r.id] = h
+	}
+}
+
+// save never keeps a feature level in recentFile, where a release that must stop at it would not look.
+func (f recordFolder) save(view *View) error {
+	const mostRecent, recentFileLevel = 2048, 3
+	var recent []*record
+	learned, raised := 0, false
+	for _, r := range view.records {
+		if h := f.homes[r.id]; h == inLearned {
+			learned++
+		} else if h == inRecent {
+			recent, raised = append(recent, r), raised || r.Kind == featureLevel
+		}
+	}
+	if learned > mostRecent && len(recent) <= mostRecent && view.Level() >= recentFileLevel && !raised {
+		return f.write(recentFile, view, func(r *record) bool { return f.homes[r.id] == inRecent })
+	}
+	err := f.write(learnedFile, view, func(r *record) bool { return f.homes[r.id] != inBundle })
+	if err == nil {
+		f.place(recent, inLearned)
+		_ = f.fs.Remove(filepath.Join(f.dir, recentFile)) // one that stays adds nothing
+	}
+	return err
+}
+
+func (f recordFolder) write(name string, view *View, keep func(*record) bool) error {
+	content, err := encodeRecordFile(f.authority, encodedWhere(view.records, keep))
+	if err != nil {
+		return err
+	}
+	return disk.WriteAtomic(f.fs, filepath.Join(f.dir, name), content)
 }
 
 func encodeRecordFile(authority sig.PublicKey, records [][]byte) ([]byte, error) {

@@ -150,3 +150,56 @@ func BenchmarkAdd(b *testing.B) {
 		add(b, registry, lab.RevokeAgent("n0000-a0"))
 	}
 }
+
+func manyEnrolments(lab *identitytest.Lab, n int) (records [][]byte) {
+	for i := range n {
+		key, _ := lab.Authority.EnrolAgent(fmt.Sprint("a", i%50), "n")
+		records = append(records, key.Record())
+	}
+	return records
+}
+
+func TestAChangeDoesNotRewriteYearsOfEnrolments(t *testing.T) {
+	for _, level := range []int{2, 3} {
+		lab := identitytest.NewLab(t)
+		fsys := disktest.New()
+		empty, _ := identity.NewRegistry(lab.Authority.Public()).Bundled()
+		if err := errors.Join(fsys.MkdirAll(recordsDir), disk.WriteAtomic(fsys, recordsDir+"/bundled", empty)); err != nil {
+			t.Fatal(err)
+		}
+		registry, rng, held := open(t, fsys), rand.New(rand.NewPCG(1, 2)), 0
+		var before []byte
+		raise, _ := lab.Authority.RaiseLevel(level)
+		for _, records := range [][][]byte{{raise}, manyEnrolments(lab, 1000), manyEnrolments(lab, 1500), manyEnrolments(lab, 1)} {
+			before, _ = disk.ReadFile(fsys, recordsDir+"/learned")
+			var crashes []*disktest.FS
+			fsys.SetHook(func(disktest.Op) error { crashes = append(crashes, fsys.Crash(rng)); return nil })
+			added, err := registry.Add(records...)
+			fsys.SetHook(nil)
+			for _, crashed := range crashes {
+				if kept := len(open(t, crashed).View().Records()); kept < held {
+					t.Errorf("a power cut left %d records of %d", kept, held)
+				}
+			}
+			held += added
+			registry = open(t, fsys)
+			if kept := len(registry.View().Records()); kept != held || added != len(records) || err != nil {
+				t.Fatalf("%d records of %d were kept: %v", kept, held, err)
+			}
+		}
+		// Below level 3 the last release must find them all there.
+		if learned, _ := disk.ReadFile(fsys, recordsDir+"/learned"); len(learned) == len(before) != (level == 3) {
+			t.Errorf("at level %d one record took the file from %d bytes to %d", level, len(before), len(learned))
+		}
+	}
+}
+
+func TestOneForgeryAmongManyRecordsIsRefusedAlone(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	records := manyEnrolments(lab, 1000)
+	records[300][len(records[300])-40] ^= 1
+	added, err := identity.NewRegistry(lab.Authority.Public()).Add(append(records, records[:200]...)...)
+	if added != 999 || !errors.Is(err, identity.ErrBadRecord) {
+		t.Errorf("added %d: %v", added, err)
+	}
+}

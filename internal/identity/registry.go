@@ -152,6 +152,12 @@ func (r *Registry) add(sound []*record) (added int, err error) {
 func (r *Registry) verified(records [][]byte) (sound []*record, bad error) {
 	view, taken, faults := r.View(), map[claim.EnrolmentID]*record{}, 0
 	refuse := func(cause error) { bad = cmp.Or(bad, fmt.Errorf("%w: %w", ErrBadRecord, cause)) }
+	take := func(candidate *record) {
+		if taken[candidate.id] == nil {
+			candidate.encoded = bytes.Clone(candidate.encoded)
+			taken[candidate.id], sound = candidate, append(sound, candidate)
+		}
+	}
 	verify := func(candidate *record, signer *sig.Verifier) {
 		if taken[candidate.id] != nil || faults == mostFaults {
 			return
@@ -161,11 +167,15 @@ func (r *Registry) verified(records [][]byte) (sound []*record, bad error) {
 			refuse(err)
 			return
 		}
-		candidate.encoded = bytes.Clone(candidate.encoded)
-		taken[candidate.id], sound = candidate, append(sound, candidate)
+		take(candidate)
 	}
 	var addresses []*record // each is checked against its node's enrolment, which may come after it
+	checked := r.checkInBulk(view, records)
 	for i := 0; i < len(records) && faults < mostFaults; i++ {
+		if checked[i] != nil {
+			take(checked[i])
+			continue
+		}
 		if view.byID[idOf(records[i])] != nil {
 			continue
 		}
