@@ -21,7 +21,7 @@ func (w *world) chainOfFindings(by, links int, subjectOfRoot func(i int) string)
 func TestLinksInFindingsOfTheirOwnShareOneWalk(t *testing.T) {
 	const links = 2000
 	w := newWorld(t, 1, 2)
-	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	s := openPlain(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
 	roots, chain := w.chainOfFindings(1, links, func(i int) string { return fmt.Sprint(i) })
 	w.retract(1, w.saw(1, "other", ""))
 	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})

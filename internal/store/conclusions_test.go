@@ -355,7 +355,7 @@ func TestAChainOfConclusionsIsWalkedOnce(t *testing.T) {
 	w := newWorld(t, 1, 2)
 	fs := disktest.New()
 	o := Options{FS: fs, Dir: "data", Signers: w}
-	s := open(t, o)
+	s := openPlain(t, o)
 	first := w.saw(1, "first", "")
 	for i, last := 0, first; i < links; i++ {
 		last = w.infer(1, last, w.saw(1, fmt.Sprint(i), ""))

@@ -60,7 +60,7 @@ func (w *world) fillWithEvidence(s *Store, each int) {
 
 func TestVastEvidenceIsWeighedWithoutBeingKept(t *testing.T) {
 	w := newWorld(t, 1, 4)
-	s := open(t, Options{Dir: t.TempDir(), Signers: w})
+	s := openPlain(t, Options{Dir: t.TempDir(), Signers: w})
 	w.fillWithEvidence(s, 4200)
 	before := liveHeap()
 	e, err := s.ExplainFinding(t.Context(), exploitableX, 10)

@@ -68,7 +68,7 @@ func TestEachLargeFindingIsReadOnceThoughTheyDoNotAllFitInMemory(t *testing.T) {
 		t.Skip("it takes 320,000 claims")
 	}
 	w := newWorld(t, 1, 4)
-	s := w.open(disktest.New())
+	s := openPlain(t, w.options(disktest.New()))
 	rerun := func(n int) {
 		from := len(w.claims)
 		for i := from; i < from+n; i++ {
@@ -138,13 +138,13 @@ func TestAHashIsFoundWithoutGoingOverItsFinding(t *testing.T) {
 func TestRunsThatNobodySharesTakeNoWalk(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := disktest.New()
-	s := w.open(fs)
+	s := openPlain(t, w.options(fs))
 	for i := range 30_000 {
 		w.report(i%4, fmt.Sprint("job ", i), 0)
 	}
 	ingest(t, s, w.claims...)
 	must(t, s.Close()) // so that no commit is counted
-	s = w.open(fs)
+	s = openPlain(t, w.options(fs))
 	last := w.claims[len(w.claims)-1]
 	bytes := allocated(func() {
 		r, err := s.Claim(last.id)

@@ -14,6 +14,12 @@ import (
 	"tallowreach.example/echomem/internal/pack"
 )
 
+// openPlain is for a test that measures memory, and would count that of packing in the background too.
+func openPlain(t testing.TB, o Options) *Store {
+	o.KeepPlain = func() bool { return true }
+	return open(t, o)
+}
+
 // unpackedFrom returns the blocks that ReadFrames gives for some positions, and how many of them came packed.
 func unpackedFrom(t *testing.T, s *Store, positions []uint64) (blocks []claim.Block, packed int) {
 	for len(positions) > 0 {
