@@ -60,7 +60,7 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 		blocks, bytes = nil, 0
 		return err
 	}
-	err := s.scanRecords(s.log, 0, func(string, blocklog.Position) {}, func(r blocklog.Record) error {
+	err := s.scanLog(func(r blocklog.Record) error {
 		_, id, err := claim.DecodeInPlace(r.Payload)
 		if err != nil {
 			return err

@@ -186,7 +186,7 @@ func TestAReadThatWaitsForTheDiskDelaysNobody(t *testing.T) {
 		s := w.open(fs)
 		ingest(t, s, w.grow(3000)...)
 		must(t, s.Close())
-		s, _, err := recoverStore(w.options(fs), func(problem string) { t.Error(problem) })
+		s, err := recoverStore(w.options(fs), func(problem string) { t.Error(problem) })
 		must(t, err)
 		var first atomic.Bool
 		stuck, free, done := make(chan struct{}), make(chan struct{}), make(chan error)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/recovery"
@@ -42,21 +41,12 @@ func (s *Store) notePoolShrinks() {
 	s.manifest.Flush()
 }
 
-// unlessTorn reports only the damage that starts in what was flushed. A power cut may tear the rest, which was never acknowledged.
-func (s *Store) unlessTorn(log *blocklog.Log, report func(problem string)) func(problem string, at blocklog.Position) {
-	return func(problem string, at blocklog.Position) {
-		if f := s.manifest.Found().Outer.Flushed; f == nil || log == s.log && uint64(at) < f.Log.End || log == s.poolLog && uint64(at) < f.Pool.To {
-			report(problem)
-		}
-	}
-}
-
 // judge has the manifest judge the store, which has been flushed if it could be.
 func (s *Store) judge(flushed bool) {
 	if found := s.manifest.Found().Outer.Flushed; !flushed && found != nil && !s.atOpen.LacksOuter && !s.atOpen.PoolLost {
 		s.manifest.Note(func(f *manifest.Flushed) { *f = *found })
 	}
-	if err := s.manifest.Begin(s.atOpen); err != nil {
+	if err := s.manifest.Begin(s.atOpen.Store); err != nil {
 		s.options.Log.Warn("cannot write the node's manifest", "cause", err)
 	}
 }

@@ -36,7 +36,7 @@ const (
 func Open(o Options) (*Store, error) {
 	// The folder may have just been copied into place, and a claim is only as durable as its ancestors.
 	unflushed := disk.SyncAll(cmp.Or(o.FS, disk.OS), o.Dir)
-	s, poolHasGap, err := recoverStore(o, func(problem string) {
+	s, err := recoverStore(o, func(problem string) {
 		if o.Log != nil {
 			o.Log.Warn("repairing the store", "problem", problem)
 		}
@@ -54,7 +54,7 @@ func Open(o Options) (*Store, error) {
 	// The pool's log is read whole at each start, so a gap left in it would be reported for ever.
 	err = s.Sync()
 	s.judge(err == nil)
-	if err == nil && poolHasGap {
+	if err == nil && s.atOpen.PoolHasGap {
 		err = s.compactPool(context.Background())
 	}
 	if err != nil && !errors.Is(err, ErrUnwritable) {
@@ -82,7 +82,7 @@ func Open(o Options) (*Store, error) {
 }
 
 // recoverStore opens a store without its workers, and reports the damage that it gets past.
-func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap bool, err error) {
+func recoverStore(o Options, report func(problem string)) (s *Store, err error) {
 	o.FS = cmp.Or(o.FS, disk.OS)
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.segmentSize = cmp.Or(o.segmentSize, blocklog.DefaultSegmentSize)
@@ -92,28 +92,28 @@ func recoverStore(o Options, report func(problem string)) (s *Store, poolHasGap 
 	o.PendingBytes = cmp.Or(o.PendingBytes, defaultPendingBytes)
 	o.PendingBytesPerAgent = cmp.Or(o.PendingBytesPerAgent, defaultPendingBytesPerAgent)
 
-	if s, poolHasGap, err = load(o, report); needsRebuild(err) {
+	if s, err = load(o, report); needsRebuild(err) {
 		if errors.Is(err, index.ErrOtherFormat) {
 			o.Log.Info("the index has another release's format, and is being rebuilt from the log")
 		} else {
 			report(fmt.Sprintf("the index must be rebuilt from the log: %v", err))
 		}
 		if err := removeIndex(o); err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		s, poolHasGap, err = load(o, report)
+		s, err = load(o, report)
 	}
-	return s, poolHasGap, err
+	return s, err
 }
 
 func removeIndex(o Options) error { return disk.RemoveAll(o.FS, filepath.Join(o.Dir, indexDir)) }
 
-func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, err error) {
+func load(o Options, report func(problem string)) (_ *Store, err error) {
 	s := &Store{options: o, stop: func() {}, wantRelease: make(chan struct{}, 1), wantReclaim: make(chan struct{}, 1), released: make(chan struct{}, 1)}
 	s.stranded.busy, s.stranded.wanted = semaphore.NewWeighted(1), make(chan struct{}, 1)
 	s.pulled = s.Stream()
 	if s.manifest, err = manifest.Open(o.FS, o.Dir, o.Manifest); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	defer func() {
 		if err != nil {
@@ -121,19 +121,20 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 		}
 	}()
 	if err := s.openFiles(); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if err := s.assemble(); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if err := s.log.Recover(s.now().ledger.End); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	if poolHasGap, err = s.loadPool(report); err != nil {
-		return nil, false, err
+	survey := &recovery.Survey{Log: s.log, Pool: s.poolLog, Found: s.manifest.Found(), Signed: s.checker.isSigned, Report: report}
+	if err := s.loadPool(survey); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(s.log.MendHeaders(s.unlessTorn(s.log, report)), s.poolLog.MendHeaders(s.unlessTorn(s.poolLog, report))); err != nil {
-		return nil, false, err
+	if err := survey.MendHeaders(); err != nil {
+		return nil, err
 	}
 	// A rebuilt index may be larger than the one that it replaces, and must not take the last of the room.
 	_ = s.health.openReserve() // the store opens all the same
@@ -142,11 +143,13 @@ func load(o Options, report func(problem string)) (_ *Store, poolHasGap bool, er
 		s.leftOut.Store(1)
 	}
 	s.warm()
-	if err := s.replay(report); err != nil {
-		return nil, false, err
+	if err := s.replay(survey); err != nil {
+		return nil, err
 	}
-	s.atOpen.Pending = uint64(s.pool.Size().Blocks)
-	return s, poolHasGap, s.readLedger(func(l ledger.Reader) error { return recovery.Compare(l.State, s.log, s.manifest.Found(), &s.atOpen) })
+	return s, s.readLedger(func(l ledger.Reader) (err error) {
+		s.atOpen, err = survey.Finish(l.State, uint64(s.pool.Size().Blocks))
+		return err
+	})
 }
 
 var (

@@ -13,7 +13,6 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/recovery"
 )
@@ -23,22 +22,10 @@ var ErrUnknownRecord = errors.New("a record that this program cannot read, perha
 
 var errAborted = errors.New("told to stop while replaying the log")
 
-// loadPool reads the pool's log back, and reports whether it has a gap.
-func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
-	if err := s.poolLog.Recover(0); err != nil {
-		return false, err
-	}
-	if recovery.PoolLacks(s.poolLog, s.manifest.Found()) {
-		hasGap, s.atOpen.PoolLost = true, true
-		report(manifest.ErrPoolLost.Error())
-	}
-	reportLoss := s.unlessTorn(s.poolLog, func(problem string) { s.atOpen.PoolLost = true; report(problem) })
-	reportGap := func(problem string, at blocklog.Position) {
-		hasGap = true
-		reportLoss(problem, at)
-	}
-	err = s.readLedger(func(accepted ledger.Reader) error {
-		return s.scanRecords(s.poolLog, 0, reportGap, func(r blocklog.Record) error {
+// loadPool reads the pool's log back.
+func (s *Store) loadPool(survey *recovery.Survey) error {
+	return s.readLedger(func(accepted ledger.Reader) error {
+		return survey.ReadPool(func(r blocklog.Record) error {
 			decoded, id, err := claim.DecodeInPlace(r.Payload)
 			if err != nil {
 				return unknownRecord(s.poolLog, &r, err)
@@ -54,21 +41,19 @@ func (s *Store) loadPool(report func(problem string)) (hasGap bool, err error) {
 			return err
 		})
 	})
-	return hasGap, err
 }
 
 // replay indexes the log from where the index ends. A record that cannot be
 // indexed in its place, because damage took an ancestor, goes to the pool. It
 // is appended again once the ancestor is back, so the log is never rewritten.
-func (s *Store) replay(report func(problem string)) error {
+func (s *Store) replay(survey *recovery.Survey) error {
 	s.writer.replaying.Store(true)
 	ctx, stop := context.WithCancel(context.Background())
 	var beside sync.WaitGroup
 	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	beside.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) }) // or the rest of the index would gather in memory
 	r := replayer{Stream: s.Stream(), filling: new(reading)}
-	damaged := false
-	err := s.scanRecords(s.log, s.now().ledger.End, s.unlessTorn(s.log, func(problem string) { damaged = true; report(problem) }), r.add)
+	err := survey.ReadLog(s.now().ledger.End, r.add)
 	if err == nil {
 		r.submit()
 	}
@@ -80,9 +65,8 @@ func (s *Store) replay(report func(problem string)) error {
 	if err = cmp.Or(err, s.Err()); err == nil {
 		s.writer.betweenTurns(func(w *writer) { w.replaying.Store(false) })
 	}
-	s.atOpen.LogDamaged = damaged
 	if r.leftOut > 0 {
-		report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; they come back when that one does, "+
+		survey.Report(fmt.Sprintf("%d claims that descend from a damaged one found no room in the pending pool; they come back when that one does, "+
 			"and if no peer has it, raise the pool's budgets and remove %s", r.leftOut, filepath.Join(s.options.Dir, indexDir)))
 	}
 	return err
@@ -218,22 +202,9 @@ func (w *writer) planStored(p *plan, b *batch, piece *piece) error {
 	return nil
 }
 
-// scanRecords calls fn for each sound record of a log from a position on, and reports each gap with where it starts.
-// The payload is valid during the call only.
-func (s *Store) scanRecords(
-	log *blocklog.Log, from blocklog.Position, report func(problem string, at blocklog.Position), fn func(blocklog.Record) error,
-) error {
-	return log.Scan(from, func(r blocklog.Record, afterDamage bool) error {
-		if afterDamage && r.Position != from {
-			report(fmt.Sprintf("%s is damaged before %v", log.Dir(), r.Position), max(from, r.Position.FileStart()))
-		}
-		from = r.End()
-		if afterDamage && !s.checker.isSigned(r.Block) {
-			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position), r.Position)
-			return nil
-		}
-		return fn(r)
-	})
+// scanLog calls fn for each sound record of the log, indexed or not. The payload is valid during the call only.
+func (s *Store) scanLog(fn func(blocklog.Record) error) error {
+	return recovery.Scan(s.log, 0, s.checker.isSigned, func(string, blocklog.Position) {}, fn)
 }
 
 func unknownRecord(log *blocklog.Log, r *blocklog.Record, cause error) error {

@@ -178,7 +178,7 @@ func TestAgentsAreListedByWhatTheySignedRecently(t *testing.T) {
 
 // countReads opens a closed store again without its scrubber, so that every read of the disk is the test's.
 func countReads(t *testing.T, fs *disktest.FS, o Options) (*Store, *atomic.Int64) {
-	s, _, err := recoverStore(o, func(problem string) { t.Error(problem) })
+	s, err := recoverStore(o, func(problem string) { t.Error(problem) })
 	must(t, err)
 	t.Cleanup(func() { must(t, s.Close()) })
 	reads := new(atomic.Int64)

@@ -29,6 +29,7 @@ import (
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/ranges"
+	"tallowreach.example/echomem/internal/store/recovery"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -83,7 +84,7 @@ type Store struct {
 	compactor    *compact.Compactor
 	manifest     *manifest.Manifest
 	// atOpen is what Open found.
-	atOpen manifest.Store
+	atOpen recovery.Findings
 
 	// leftOut is what LeftOut returns.
 	leftOut atomic.Uint64

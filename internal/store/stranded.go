@@ -109,7 +109,7 @@ func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool
 		return err
 	}
 	found := map[claim.ID]bool{}
-	err = s.scanRecords(s.log, 0, func(string, blocklog.Position) {}, func(r blocklog.Record) error {
+	err = s.scanLog(func(r blocklog.Record) error {
 		_, id, err := claim.DecodeInPlace(r.Payload)
 		if copies[id] {
 			found[id] = true

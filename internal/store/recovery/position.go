@@ -1,9 +1,6 @@
-// Package recovery works out, as a store opens, what its disk still has of all that the manifest says it had.
 package recovery
 
 import (
-	"errors"
-
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -20,9 +17,8 @@ func ExtentOf(pool *blocklog.Log) manifest.Extent {
 	return manifest.Extent{From: uint64(e.From), To: uint64(e.To), Bytes: e.Bytes}
 }
 
-// PoolLacks reports whether the pool's files are shorter than they were when last flushed.
-func PoolLacks(pool *blocklog.Log, found *manifest.Found) bool {
-	f := found.Outer.Flushed
+// poolLacks reports whether the pool's files are shorter than they were when last flushed.
+func poolLacks(pool *blocklog.Log, f *manifest.Flushed) bool {
 	return f != nil && !pool.Holds(blocklog.Extent{
 		Span: blocklog.Span{From: blocklog.Position(f.Pool.From), To: blocklog.Position(f.Pool.To)}, Bytes: f.Pool.Bytes,
 	})
@@ -37,17 +33,8 @@ func FirstSeq(log *blocklog.Log, found *manifest.Found) uint64 {
 	return found.Dropped()
 }
 
-// Compare fills in how a log that has been replayed stands to each copy of the manifest.
-func Compare(l ledger.State, log *blocklog.Log, found *manifest.Found, s *manifest.Store) error {
-	var innerErr, outerErr error
-	s.Claims = l.Head.Claims
-	s.LacksInner, innerErr = lacks(l, log, found.Inner.Flushed)
-	s.LacksOuter, outerErr = lacks(l, log, found.Outer.Flushed)
-	return errors.Join(innerErr, outerErr)
-}
-
-// lacks reports whether any claim that was flushed has gone, other than by a drop.
-func lacks(l ledger.State, log *blocklog.Log, f *manifest.Flushed) (bool, error) {
+// logLacks reports whether any claim that was flushed has gone, other than by a drop.
+func logLacks(l ledger.State, log *blocklog.Log, f *manifest.Flushed) (bool, error) {
 	if f == nil {
 		return false, nil
 	}
