@@ -121,7 +121,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A pager that can be killed and moved](design/paging.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
-- [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md)
+- [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
 
 ### Spreading claims
 
@@ -172,6 +172,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)
 - [Mending the index in place](design/mending-the-index.md)
+- [One manifest](design/one-manifest.md)
 - [One pipeline for every way in](design/one-way-in.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)

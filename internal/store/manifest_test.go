@@ -122,7 +122,6 @@ func TestARebuildAfterADropIsDoubtedOnlyIfClaimsAreLost(t *testing.T) {
 			}
 			head := s.Head()
 			w.equal("some are dropped", collect(t, s, sweep).Dropped >= 99, true)
-			must(t, s.Sync())
 			fs = fs.Kill() // so the inner copy's position is one whose claim has gone
 			must(t, disk.RemoveAll(fs, "data/"+indexDir))
 			if c.loses {

@@ -1,5 +1,7 @@
 # Upgrading a lab that has dropped claims
 
+> Superseded by [One manifest](one-manifest.md).
+
 ## The problem
 
 The upgrade test knew only a lab of 0.1.0, which could drop nothing. A recorded lab of 0.2.0 that had dropped claims opened whole, but it had one
