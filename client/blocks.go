@@ -18,6 +18,9 @@ const LinesHeader = "Echomem-Lines"
 // LostHeader, in the reply to an export, says that the node has lost claims, and so has every peer that it has met.
 const LostHeader = "Echomem-Lost"
 
+var errLost = errors.New("the node has lost claims, and no peer with a sound disk has made up for them. Keep your last export or backup, and restore it. " +
+	"To go on without them, run `echomem found --again`. Until then, --stale exports what is left")
+
 // countedLines reads a reply that has LinesHeader, and fails at its end unless it was whole.
 type countedLines struct {
 	resp  *http.Response
@@ -59,8 +62,7 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 	}
 	defer discard(resp)
 	if resp.Header.Get(LostHeader) != "" && !c.stale {
-		return errors.New("the node has lost claims, and no peer with a sound disk has made up for them. Keep your last export, and restore it. " +
-			"To go on without them, run `echomem found --again`. Until then, --stale exports what is left")
+		return errLost
 	}
 	if _, err := io.Copy(w, &countedLines{resp: resp}); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)

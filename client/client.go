@@ -176,14 +176,9 @@ func (c *Client) call(ctx context.Context, method, path string, query params, bo
 		if err != nil {
 			return err
 		}
-		resp, err := c.send(req)
+		reply, err := c.replyTo(req)
 		if err != nil {
 			return err
-		}
-		defer discard(resp)
-		reply, err := io.ReadAll(resp.Body)
-		if err != nil {
-			return unreachable{err}
 		}
 		if err := jsonv2.Unmarshal(reply, out); err != nil {
 			return fmt.Errorf("the reply of %s is not from an echomem node: %w", c.api, err)

@@ -23,6 +23,8 @@ func (s *server) routeBlocks() {
 		takes: contentOf[client.Block](s, linesType),
 		gives: map[int]content{http.StatusOK: contentOf[client.ImportResult](s, linesType)},
 	}, s.importBlocks)
+	s.routeBackups()
+	s.routeRestores()
 }
 
 // startLines starts a reply of so many JSON Lines. A proxy may end a cut reply cleanly, so only their number shows that it is whole.
@@ -31,15 +33,16 @@ func (c *call) startLines(lines uint64) {
 	c.start(http.StatusOK, linesType)
 }
 
-func (s *server) exportBlocks(c *call, params *OperatorParams) error {
-	// It is asked for each block, since a claim may be withheld while the export runs.
-	allowed := func() error {
-		if !s.Registry.Heard().AnyWithheld() {
-			return nil
-		}
-		return s.requireOperator(params.OperatorToken, "to export a lab in which a claim is withheld")
+// mayExport keeps withheld text from all but the operator.
+func (s *server) mayExport(params *OperatorParams) error {
+	if !s.Registry.Heard().AnyWithheld() {
+		return nil
 	}
-	if err := allowed(); err != nil {
+	return s.requireOperator(params.OperatorToken, "to export a lab in which a claim is withheld")
+}
+
+func (s *server) exportBlocks(c *call, params *OperatorParams) error {
+	if err := s.mayExport(params); err != nil {
 		return err
 	}
 	if err := s.Store.Err(); err != nil {
@@ -51,7 +54,7 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	s.Widen()
 	out := bufio.NewWriterSize(c, chunkBytes)
 	err := s.Store.ExportCounted(c, c.startLines, func(id claim.ID, b claim.Block) error {
-		if err := allowed(); err != nil {
+		if err := s.mayExport(params); err != nil { // a claim may be withheld while the export runs
 			return err
 		}
 		return writeLine(out, new(blockOf(id, &b)))

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/store"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -25,12 +24,12 @@ type restores struct {
 	beganAt, lastAt time.Time
 }
 
-// Restore ingests the blocks of an import, whatever their age.
-func (c *Collector) Restore(blocks []claim.Block) ([]store.Result, error) {
+// Restore runs the ingest of an import's blocks, whatever their age.
+func (c *Collector) Restore(ingest func() ([]store.Result, error)) ([]store.Result, error) {
 	r := &c.restores
 	r.ingesting.RLock()
 	defer r.ingesting.RUnlock()
-	results, err := c.store.Ingest(blocks, store.IngestOptions{Copy: true})
+	results, err := ingest()
 	policy, horizon := c.policy(), c.Cut().Horizon
 	if !policy.Expires() {
 		return results, err

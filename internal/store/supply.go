@@ -16,22 +16,33 @@ import (
 type Prefix = [14]byte
 
 // Locate returns the positions, rising, of up to limit accepted claims whose ids begin with one of some
-// prefixes, which rise. It reads through the ids where the prefixes lie close, and seeks where they are scattered.
+// prefixes, which rise.
 func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err error) {
-	const seekCost = 64                 // in ids read
 	if len(prefixes) > mostLiveBlocks { // on one processor, reading them and sending them would take turns
 		s.options.Widen()
 	}
 	positions = make([]uint64, 0, len(prefixes))
-	err = s.Read(func(p tally.Pinned) (err error) {
-		for again := len(prefixes) > 0; again && err == nil; {
+	err = s.find(len(prefixes), func(i int) []byte { return prefixes[i][:] }, func(_ int, seq uint64) bool {
+		positions = append(positions, seq)
+		return len(positions) < limit
+	})
+	slices.Sort(positions)
+	return positions, err
+}
+
+// find calls found for each accepted claim whose id begins with one of n rising prefixes, until that returns false.
+// It reads through the ids where the prefixes lie close, and seeks where they are scattered.
+func (s *Store) find(n int, prefix func(int) []byte, found func(i int, seq uint64) bool) error {
+	const seekCost = 64 // in ids read
+	return s.Read(func(p tally.Pinned) (err error) {
+		for i, again := 0, n > 0; again && err == nil; {
 			passed := 0
 			again = false
-			err = p.Ledger.Scan(prefixes[0][:], nil, func(id []byte, seq uint64) bool {
-				for ; len(prefixes) > 0; prefixes, passed = prefixes[1:], 0 {
-					if order := bytes.Compare(prefixes[0][:], id[:len(prefixes[0])]); order == 0 {
-						positions = append(positions, seq)
-						return len(positions) < limit
+			err = p.Ledger.Scan(prefix(i), nil, func(id []byte, seq uint64) bool {
+				for ; i < n; i, passed = i+1, 0 {
+					wanted := prefix(i)
+					if order := bytes.Compare(wanted, id[:len(wanted)]); order == 0 {
+						return found(i, seq)
 					} else if order > 0 {
 						passed++
 						again = passed == seekCost
@@ -43,8 +54,6 @@ func (s *Store) Locate(prefixes []Prefix, limit int) (positions []uint64, err er
 		}
 		return err
 	})
-	slices.Sort(positions)
-	return positions, err
 }
 
 // Submit is that of one Stream, which all pulls share. Its result must be waited for, once.

@@ -1,0 +1,200 @@
+package api
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pack"
+	"tallowreach.example/echomem/internal/pack/parcel"
+	"tallowreach.example/echomem/internal/reconcile"
+)
+
+const (
+	bytesType = "application/octet-stream"
+	// framesBytes bounds the plain size of the blocks in one reply.
+	framesBytes = 4 << 20
+)
+
+// backups serves the reads from which a backup is made. It keeps nothing for a run.
+type backups struct {
+	*server
+	// opening begins each as_of, since positions mean nothing to another node, or once a store has lost its last claims.
+	opening string
+}
+
+type sliceParams struct {
+	Slice string `query:"slice" doc:"The first hex digits of the ids, without their hyphen."`
+	AsOf  string `query:"as_of" required:"true" doc:"From GET /v1/backup."`
+}
+
+type dictionaryParams struct {
+	ID string `path:"id" pattern:"^[0-9a-f]{32}$"`
+	OperatorParams
+}
+
+func binaryContent() content { return content{bytesType: {}} }
+
+func (s *server) routeBackups() {
+	b := backups{s, rand.Text() + "-"}
+	read(s, "start-backup", "/v1/backup", "Fix the claims of one run of a backup", b.start)
+	answer(s, route{id: "sum-slices", method: http.MethodGet, path: "/v1/backup/slices", summary: "Sum up a slice of ids, and its 16 parts"}, b.sums)
+	handle(s, route{
+		id: "list-slice", method: http.MethodGet, path: "/v1/backup/keys", summary: "List the keys of a slice",
+		slots: s.limits.transfers, gives: map[int]content{http.StatusOK: jsonOf[client.SliceKeys](s)},
+	}, b.keys)
+	handle(s, route{
+		id: "read-frames", method: http.MethodPost, path: "/v1/backup/frames", summary: "Read claims by key, as they are stored",
+		slots: s.limits.transfers, takes: binaryContent(), gives: map[int]content{http.StatusOK: binaryContent()},
+	}, b.frames)
+	handle(s, route{
+		id: "read-dictionary", method: http.MethodGet, path: "/v1/backup/dictionaries/{id}", summary: "Read the dictionary that a frame names",
+		slots: s.limits.transfers, gives: map[int]content{http.StatusOK: binaryContent()},
+	}, b.dictionary)
+}
+
+func (b backups) start(c *call, _ *struct{}) (client.BackupStart, error) {
+	head := b.Store.Head()
+	records := b.Registry.View().Digest() // second, so that they have every signer of those claims
+	return client.BackupStart{
+		AsOf: b.opening + strconv.FormatUint(head, 10), Lab: b.Registry.Lab().String(), Records: records[:], Lost: c.peers.Lost,
+		Time: b.Mesh.Now(), Horizon: b.horizon(),
+	}, b.Store.Err()
+}
+
+// horizon is the clock before which a claim that a read has just not found may have expired.
+func (b backups) horizon() uint64 {
+	reach := b.Collector.Reach()
+	loosened, _ := b.loosened()
+	return max(reach, loosened)
+}
+
+func (b backups) parse(params *sliceParams) (slice parcel.Slice, head uint64, err error) {
+	slice = parcel.Slice(params.Slice)
+	if !slice.Part(0).Valid() {
+		return "", 0, invalid("slice", "must be under %d hex digits, in lower case", 2*len(parcel.Key{}))
+	}
+	position, ours := strings.CutPrefix(params.AsOf, b.opening)
+	head, err = strconv.ParseUint(position, 10, 64)
+	if !ours || err != nil {
+		return "", 0, refuseField(client.ProblemHistoryGone, "as_of", "is from another node, or from before this one restarted; begin again")
+	}
+	return slice, head, nil
+}
+
+func sliceOf(sum reconcile.Sum) client.Slice {
+	if sum.Count == 0 {
+		return client.Slice{}
+	}
+	return client.Slice{Claims: sum.Count, Digest: sum.Hash[:20]}
+}
+
+func (b backups) sums(_ *call, params *sliceParams) (reply client.Slices, err error) {
+	slice, _, err := b.parse(params)
+	if err != nil {
+		return reply, err
+	}
+	var id claim.ID
+	first, _ := slice.Bounds()
+	copy(id[:], first[:])
+	err = b.Store.WithRanges(func(tree *reconcile.Tree) error {
+		whole, parts, err := tree.Sums(id, len(slice))
+		reply.Slice = sliceOf(whole)
+		for _, part := range parts {
+			reply.Parts = append(reply.Parts, sliceOf(part))
+		}
+		return err
+	})
+	return reply, err
+}
+
+func (b backups) keys(c *call, params *sliceParams) error {
+	slice, head, err := b.parse(params)
+	if err != nil {
+		return err
+	}
+	ids, err := b.Store.SliceIDs(slice, head, parcel.MaxKeys+1)
+	if err != nil {
+		return err
+	} else if len(ids) > parcel.MaxKeys {
+		return invalid("slice", "has over %d claims; list its parts", parcel.MaxKeys)
+	}
+	keys := make([]parcel.Key, len(ids))
+	for i, id := range ids {
+		keys[i] = parcel.KeyOf(id)
+	}
+	return c.reply(http.StatusOK, &client.SliceKeys{Slice: sliceOf(reconcile.SumOf(ids)), Keys: parcel.AppendKeys(nil, keys), Horizon: b.horizon()})
+}
+
+// readKeys reads a request's body.
+func readKeys(c *call) ([]parcel.Key, error) {
+	body, err := io.ReadAll(io.LimitReader(c, parcel.MaxKeysBytes+1))
+	if err != nil {
+		return nil, err
+	} else if len(body) > parcel.MaxKeysBytes {
+		return nil, tooLarge(parcel.MaxKeysBytes)
+	}
+	keys, err := parcel.ParseKeys(body)
+	if err != nil || !slices.IsSortedFunc(keys, parcel.Key.Compare) {
+		return nil, refuse(client.ProblemMalformed, "the body must be keys, in rising order")
+	}
+	return keys, nil
+}
+
+func (c *call) sendBytes(b []byte) error {
+	c.writer.Header().Set("Content-Length", strconv.Itoa(len(b)))
+	c.start(http.StatusOK, bytesType)
+	_, err := c.Write(b)
+	return err
+}
+
+func (b backups) frames(c *call, params *OperatorParams) error {
+	keys, err := readKeys(c)
+	if err != nil {
+		return err
+	} else if len(keys) >= windowLines {
+		b.Widen()
+	}
+	var positions []uint64
+	if err := b.Store.FindKeys(keys, func(_ int, position uint64) { positions = append(positions, position) }); err != nil {
+		return err
+	}
+	slices.Sort(positions)
+	stored, _, err := b.Store.ReadFrames(positions, framesBytes)
+	if err != nil {
+		return err
+	}
+	var reply []byte
+	for _, frame := range stored {
+		if frame.Bytes != nil {
+			reply = parcel.Item{Bytes: frame.Bytes}.AppendTo(reply)
+			continue
+		}
+		for _, plain := range pack.NewPacker(nil, pack.Light).Pack(frame.Blocks) {
+			reply = parcel.Item{Bytes: plain.Bytes}.AppendTo(reply)
+		}
+	}
+	if err := b.mayExport(params); err != nil {
+		return err
+	}
+	return c.sendBytes(parcel.End(reply))
+}
+
+// dictionary is guarded as the blocks are, since it is made of their text.
+func (b backups) dictionary(c *call, params *dictionaryParams) error {
+	if err := b.mayExport(&params.OperatorParams); err != nil {
+		return err
+	}
+	id, _ := hex.DecodeString(params.ID) // its pattern has been checked
+	d := b.Store.Dictionary(pack.DictionaryID(id))
+	if d == nil {
+		return refuse(client.ProblemNotFound, "this node has no such dictionary")
+	}
+	return c.sendBytes(d.Bytes())
+}
