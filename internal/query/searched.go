@@ -28,7 +28,7 @@ func (v *View) searched(s *search.Words) tally.Falling {
 			below, _ := slices.BinarySearch(named, floor)
 			found, named, blocks = append(found, named[below:]...), named[:below], blocks[:0]
 			err = cmp.Or(err, v.Ctx.Err())
-			more, round = err == nil, min(4*round, mostBlocksInRound)
+			more, round = err == nil, min(2*round, mostBlocksInRound)
 			_ = FallingOf(found)(from, func(finding uint64) bool { more = more && fn(finding); return more })
 			return more
 		}

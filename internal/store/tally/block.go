@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -57,22 +56,23 @@ func (b *Block) Each(fn func(finding uint64, verdict uint32, folded []byte)) {
 	}
 }
 
-// Neither fails, but for a bad option.
-var (
-	compressor = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(2*mostBlock), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
-		return e
-	})
-	expander = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(8), zstd.WithDecoderMaxMemory(1<<20))
-		return d
-	})
-)
+// codec compresses the subjects of one store's blocks. It is safe for concurrent use.
+type codec struct {
+	compressor *zstd.Encoder
+	expander   *zstd.Decoder
+}
+
+// newCodec has room for the writer and a sieve to compress at once. Only a bad option could make it fail.
+func newCodec() (c codec) {
+	c.compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
+		zstd.WithWindowSize(2*mostBlock), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
+	c.expander, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(16), zstd.WithDecoderMaxMemory(1<<20))
+	return c
+}
 
 // appendStored appends the length of the entries, those, and the subjects compressed. So lists are read without expanding anything.
-func (b *Block) appendStored(stored []byte) []byte {
-	return compressor().EncodeAll(b.subjects, append(appendNumbers(stored, uint64(len(b.entries))), b.entries...))
+func (b *Block) appendStored(c codec, stored []byte) []byte {
+	return c.compressor.EncodeAll(b.subjects, append(appendNumbers(stored, uint64(len(b.entries))), b.entries...))
 }
 
 // parseStored returns a block whose subjects are yet to be expanded.
@@ -85,8 +85,8 @@ func parseStored(block uint64, stored []byte) (Block, error) {
 	return Block{first: block, entries: rest[:size[0]], subjects: rest[size[0]:]}, nil
 }
 
-func (b *Block) expand(room *BlockRoom) (err error) {
-	if room.subjects, err = expander().DecodeAll(b.subjects, room.subjects[:0]); err != nil {
+func (b *Block) expand(c codec, room *BlockRoom) (err error) {
+	if room.subjects, err = c.expander.DecodeAll(b.subjects, room.subjects[:0]); err != nil {
 		return fmt.Errorf("%w: block %d of the catalogue: %w", ledger.ErrInconsistent, b.first, err)
 	}
 	b.subjects = room.subjects

@@ -83,7 +83,7 @@ func (w *Writer) closeBlock() error {
 	for _, verdict := range slices.Compact(verdicts) {
 		w.post(listOfVerdict, uint64(verdict), b.first, nil)
 	}
-	w.scratch = b.appendStored(w.scratch[:0])
+	w.scratch = b.appendStored(w.codec, w.scratch[:0])
 	w.catalogue.Put(seqKey(nil, b.first), w.scratch)
 	return w.shelve(&b.Block)
 }
@@ -149,7 +149,7 @@ type BlockRoom struct{ stored, subjects []byte }
 func (ix *Index) Block(block uint64, room *BlockRoom) (Block, error) {
 	b, err := ix.storedBlock(block, room)
 	if err == nil && ix.closed(block) {
-		err = b.expand(room)
+		err = b.expand(ix.codec, room)
 	}
 	return b, err
 }

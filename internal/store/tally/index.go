@@ -96,6 +96,7 @@ type unposted struct {
 	retractedBelow uint64 // no retraction has this seq or a higher one
 	salt           salt
 	base           timeBase
+	codec          codec
 }
 
 // Read returns the Index of a moment. It is safe for concurrent use.

@@ -30,11 +30,12 @@ func FuzzNumbersReadBackAndKeepTheirOrder(f *testing.F) {
 
 func FuzzValuesCauseNoPanic(f *testing.F) {
 	var b openBlock
+	c := newCodec()
 	b.add(5, 6, []byte("subject"))
-	f.Add(b.appendStored(nil))
+	f.Add(b.appendStored(c, nil))
 	f.Add(b.appendTo(nil))
 	f.Fuzz(func(_ *testing.T, value []byte) {
-		if b, err := parseStored(1, value); err == nil && b.expand(new(BlockRoom)) == nil {
+		if b, err := parseStored(1, value); err == nil && b.expand(c, new(BlockRoom)) == nil {
 			b.Each(func(uint64, uint32, []byte) {})
 		}
 		_, _ = parseOpenBlock(value)

@@ -65,7 +65,7 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			return ix.held.WasDropped(finding) || step != ofBystander && ix.held.WasDropped(step)
 		})
 	case "catalogue":
-		return catalogueSifter(dead)
+		return catalogueSifter(ix.codec, dead)
 	case "filters":
 		return index.Unless(ix.mostlyDropped)
 	case "postings":
@@ -95,7 +95,7 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 }
 
 // catalogueSifter takes the dead findings out of each block. It leaves a malformed one for a reader to find.
-func catalogueSifter(dead func(finding uint64) bool) index.Sifter {
+func catalogueSifter(c codec, dead func(finding uint64) bool) index.Sifter {
 	var room BlockRoom
 	var rest Block
 	return func(key, value []byte) ([]byte, bool) {
@@ -104,7 +104,7 @@ func catalogueSifter(dead func(finding uint64) bool) index.Sifter {
 		for finding := range b.verdicts {
 			lost = lost || dead(finding)
 		}
-		if err != nil || !lost || b.expand(&room) != nil {
+		if err != nil || !lost || b.expand(c, &room) != nil {
 			return value, true
 		}
 		rest = Block{b.first, b.first, rest.entries[:0], rest.subjects[:0]}
@@ -113,7 +113,7 @@ func catalogueSifter(dead func(finding uint64) bool) index.Sifter {
 				rest.add(finding, verdict, folded)
 			}
 		})
-		room.stored = rest.appendStored(room.stored[:0])
+		room.stored = rest.appendStored(c, room.stored[:0])
 		return room.stored, !rest.empty()
 	}
 }

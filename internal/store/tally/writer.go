@@ -61,7 +61,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		signers: signerTable{Signing: Signing{Arrivals: new(Arrivals)}, records: records, column: db.Column("signers")},
 		ledger:  l, tip: l.Tip(),
 	}
-	w.Index = indexOf(db, unposted{}, &w.tip)
+	w.Index = indexOf(db, unposted{codec: newCodec()}, &w.tip)
 	if err := w.signers.load(); err != nil {
 		return nil, err
 	}
