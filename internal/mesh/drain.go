@@ -55,6 +55,9 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 		_ = pause.For(ctx, 10*time.Millisecond)
 	}
 	m.store.ExpireStranded(ctx)
+	if err := m.checkStranded(ctx); err != nil {
+		return nil, err
+	}
 	if m.store.LeftOut() > 0 {
 		return nil, errors.New("its log has claims that descend from a damaged one, and are not in the pending pool; " +
 			"if no peer has that one, stop the node, raise the pool's budgets and remove data/index")
@@ -67,6 +70,23 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 		m.input(func(now time.Duration) { m.machine.LeaveUntil(now + betweenDrains) })
 	}
 	return names, err
+}
+
+// checkStranded refuses to hand over records that damage has stranded, if the lab may have let them expire.
+func (m *Mesh) checkStranded(ctx context.Context) error {
+	before := m.collector.Reach()
+	if m.collector.Full() { // it might never catch up
+		return nil
+	} else if m.store.Manifest().Record().Lost { // it may not even know the policy
+		before = math.MaxUint64
+	}
+	stranded, err := m.store.HasStranded(ctx, before)
+	if err != nil {
+		return fmt.Errorf("it is looking for claims that descend from a damaged one: %w", err)
+	} else if stranded {
+		return errors.New("it has claims that descend from a damaged one, and must catch up to learn whether they have expired")
+	}
+	return nil
 }
 
 // noteDrained makes a drain last. A disk that refuses the mark is drained all the same, and gets it with the next save.

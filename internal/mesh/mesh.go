@@ -26,7 +26,6 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/pause"
-	"tallowreach.example/echomem/internal/retention"
 )
 
 // Store is the part of the store that the mesh uses.
@@ -38,14 +37,22 @@ type Store interface {
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	ExpireStranded(ctx context.Context)
+	TendStranded()
+	HasStranded(ctx context.Context, before uint64) (bool, error)
 	AcceptedBy(then time.Time, ids []claim.ID) []bool
+}
+
+// Collector is that of package retention.
+type Collector interface {
+	cuts.Collector
+	Reach() uint64
 }
 
 // Config is what a Mesh is made from.
 type Config struct {
 	Store     Store
 	Registry  *identity.Registry
-	Collector cuts.Collector
+	Collector Collector
 	Self      *identity.NodeKey
 	// Listen is the host and port for peers. A node that listens on a loopback address also dials from it.
 	Listen string
@@ -72,18 +79,18 @@ type Config struct {
 
 // Mesh is a running node's links to its peers. It is safe for concurrent use.
 type Mesh struct {
-	log      *slog.Logger
-	store    Store
-	cut      func() retention.Cut
-	registry *identity.Registry
-	self     *identity.NodeKey
-	state    *savedState
-	tls      *identity.TLS
-	listener net.Listener
-	dialer   *dialer
-	sockets  sockets
-	clock    clock
-	vitals   *health.Monitor
+	log       *slog.Logger
+	store     Store
+	collector Collector
+	registry  *identity.Registry
+	self      *identity.NodeKey
+	state     *savedState
+	tls       *identity.TLS
+	listener  net.Listener
+	dialer    *dialer
+	sockets   sockets
+	clock     clock
+	vitals    *health.Monitor
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -124,7 +131,7 @@ func Start(c Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
 	m := &Mesh{log: c.Log, state: files, tls: tls, listener: listener, conns: map[links.ID]*conn{}, jobs: make(chan *links.Job), vitals: health.NewMonitor()}
-	m.store, m.cut, m.registry, m.self, m.draining = c.Store, c.Collector.Cut, c.Registry, c.Self, semaphore.NewWeighted(1)
+	m.store, m.collector, m.registry, m.self, m.draining = c.Store, c.Collector, c.Registry, c.Self, semaphore.NewWeighted(1)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()
 	var seed [32]byte
@@ -145,7 +152,7 @@ func Start(c Config) (*Mesh, error) {
 	m.running.Go(m.acceptPeers)
 	m.running.Go(func() { m.watchVitals(c.DataDir) })
 	m.running.Go(func() { m.follow(c.Registry, c.Store) })
-	m.running.Go(func() { m.takeLeftOut(c.Collector) })
+	m.running.Go(m.takeLeftOut)
 	return m, nil
 }
 
@@ -182,10 +189,11 @@ func (m *Mesh) follow(registry *identity.Registry, s Store) {
 }
 
 // takeLeftOut has the store try its left-out records again whenever it has grown, for up to a tenth of the time.
-func (m *Mesh) takeLeftOut(collector cuts.Collector) {
+func (m *Mesh) takeLeftOut() {
 	type try struct{ head, horizon, left uint64 }
 	for last, rest := (try{}), time.Duration(0); pause.For(m.ctx, rest) == nil; {
-		began, next := time.Now(), try{m.store.Head(), collector.Cut().Horizon, m.store.LeftOut()}
+		m.store.TendStranded()
+		began, next := time.Now(), try{m.store.Head(), m.collector.Cut().Horizon, m.store.LeftOut()}
 		if next.left > 0 && next != last && m.store.TakeLeftOut(m.ctx, next.horizon) == nil {
 			last = try{next.head, next.horizon, m.store.LeftOut()}
 			m.input(nil)

@@ -18,6 +18,9 @@ import (
 // A marking is made again once the old claims that it has missed are one in this many of those that it judged.
 const missedShare = 16
 
+// A marking is outrun once one in this many of a policy's total have come since it began.
+const outrunShare = 100
+
 // Needed is claims that a cut spares, whatever the policy says.
 type Needed struct {
 	// Lone is this node's own that have one copy, and Awaited is for the claims that are pending anywhere.
@@ -33,6 +36,8 @@ type pending struct {
 	marking *marking.Marking
 	drop    *store.Drop
 	took    time.Duration
+	// outrunAt is the store's head from which the marking is too slow for the policy's total, or 0.
+	outrunAt uint64
 	// A strict marking may miss no old claim, since the lab may have dropped that, and would take it back. It is tainted from
 	// the writer's turn in which a peer that is behind brings one.
 	strict  bool
@@ -55,6 +60,9 @@ type pending struct {
 
 func (c *Collector) mark(ctx context.Context, task Task) error {
 	p, began := &pending{cut: task.Cut, strict: task.Strict}, time.Now()
+	if task.Policy.Total != 0 {
+		p.outrunAt = c.store.Head() + task.Policy.Total/outrunShare
+	}
 	c.pending.Store(p)
 	if task.Strict {
 		ctx = widening{ctx, c.store}
@@ -84,6 +92,12 @@ func (c *Collector) mark(ctx context.Context, task Task) error {
 	})
 	p.took = time.Since(began)
 	return err
+}
+
+// Outrun reports whether claims come so fast that a slow marking would let the store go far over its total.
+func (c *Collector) Outrun() bool {
+	p := c.pending.Load()
+	return p != nil && p.outrunAt != 0 && c.store.Head() > p.outrunAt
 }
 
 // widening keeps all of a node's processors in use for as long as its Err is asked. A starved node uses so little of one

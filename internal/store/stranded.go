@@ -32,6 +32,8 @@ type stranded struct {
 	// ids is those in the pool, if known. Only a replay adds any.
 	ids   map[claim.ID]bool
 	known bool
+	// lapsing says that some clock was too old at the last TendStranded. None is during a restore.
+	lapsing bool
 }
 
 // SetLapsed says which clocks are too old for a stranded record to wait in the pool.
@@ -50,6 +52,37 @@ func (s *Store) ExpireStranded(ctx context.Context) {
 	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnwritable) {
 		s.options.Log.Warn("old claims that descend from a damaged one are still pending", "cause", err)
 	}
+}
+
+// TendStranded is ExpireStranded for between cuts, when an ancestor may come or a restore end. It is cheap if nothing is due.
+func (s *Store) TendStranded() {
+	if !s.stranded.busy.TryAcquire(1) {
+		return
+	}
+	defer s.stranded.busy.Release(1)
+	_ = s.recallStranded() // the caller asks again
+	lapsed := s.stranded.lapsed.Load()
+	lapsing := lapsed != nil && (*lapsed)(0)
+	if lapsing && !s.stranded.lapsing {
+		signal(s.stranded.wanted)
+	}
+	s.stranded.lapsing = lapsing
+}
+
+// HasStranded reports whether the pool has a stranded record from before a clock.
+func (s *Store) HasStranded(ctx context.Context, before uint64) (has bool, err error) {
+	if err := s.stranded.busy.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.stranded.busy.Release(1)
+	if err := s.findStranded(ctx, func(clock uint64) bool { return clock < before }); err != nil || len(s.stranded.ids) == 0 {
+		return false, err
+	}
+	copies, err := s.mereCopies()
+	for id := range s.stranded.ids {
+		has = has || copies[id] && id.Clock() < before
+	}
+	return has, err
 }
 
 func (s *Store) shedStranded(ctx context.Context) error {

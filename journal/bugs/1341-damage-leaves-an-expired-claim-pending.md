@@ -35,8 +35,17 @@ Only the chosen one was built. It costs one read of the whole log in each run of
 ## What is left
 
 - A drain does not hand over what has left the pool, as in 0.3.0. That matters only if a node that is away has the last copy of the ancestor, and this one the last of its descendant.
-- A node that is drained while its disk is still lost hands the records over as copies, and its peers cannot tell. A stranded retraction stays pending, as in 0.3.0.
+- A full node that is drained before it has caught up may hand the records over as copies. A stranded retraction stays pending, as in 0.3.0.
 
 `TestWhatDamageStrandedLeavesThePoolWhenItIsOld` takes the place of the case in test/open, and of `TestAnOwnClaimThatDamageOrphanedStaysUntilItIsPurged`, which held the bug as a rule.
 
-A model that tested the fix from outside saw one more corner, which has no case. After `retain --all` and a restore of the missing parent, its descendants still read 404 on the damaged node 5 s later. They came back at its next start.
+A model that tested the fix from outside saw one more corner. After `retain --all` and a restore of the missing parent, its descendants still read 404 on the damaged node 5 s later. They came back at its next start.
+
+## Two corners, since fixed
+
+**The restore.** Only a cut or a start looked for the missing ancestors, and a lab with no policy makes no cut. The loop that takes left-out records now looks each second.
+`TestWhatDamageStrandedComesBackWithItsRestoredParent` waited a minute in vain before that.
+
+**The drain.** We had written that a node which is drained while its disk is lost hands the records over. A test of just that passed on the old code: a peer takes nothing old from an earlier cut,
+and the records left the pool as soon as the node had reached the lab's. They stayed only while a newer policy was in its grace, or a restore ran. The peer then went from 410 to 202, for good.
+Now they leave under any policy that has not been loosened, and a drain waits while the pool has one that may have expired: `TestADrainDoesNotHandOverWhatDamageStrandedAndTheLabLetExpire`.
