@@ -47,6 +47,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [A drop is final](design/a-drop-is-final.md)
 - [A policy from a stale node](design/a-policy-from-a-stale-node.md)
+- [A store that levels off](design/a-store-that-levels-off.md)
 - [Brief drops](design/brief-drops.md)
 - [Cheaper collections](design/cheaper-collections.md) (superseded)
 - [Crossing a cut](design/crossing-a-cut.md)
@@ -666,7 +667,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1012. Under a policy, feeds repeated claims](bugs/1012-feeds-repeated-claims.md)
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
 - [1020. A crash and a new address left a node uncovered](bugs/1020-a-crash-and-a-new-address.md)
+- [1030. No policy bounded the store](bugs/1030-no-policy-bounds-the-store.md)
 - [1031. One bad page rebuilds the whole index (open)](bugs/1031-one-bad-page-rebuilds-the-index.md)
+- [1032. A dry run gave 503 in a large store](bugs/1032-a-dry-run-gives-503-at-size.md)
 - [1033. `min_count` between levels, and the first search, were slow in a large store](bugs/1033-min-count-and-first-search-at-size.md)
 - [1034. Years of records slowed every change](bugs/1034-years-of-records.md)
 - [1120. A crowded lab stores half of its capacity in a heavy overload (open)](bugs/1120-a-crowded-lab-stores-half-in-an-overload.md)
@@ -685,4 +688,5 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1390. `--from now` beside a wiped node skips a backdated finding](bugs/1390-from-now-beside-a-wiped-node.md)
 - [1400. The last release's import undoes a retraction](bugs/1400-released-import-undoes-a-retraction.md)
 - [1410. A node kept its first reason for not writing](bugs/1410-the-first-reason-hid-the-lasting-one.md)
+- [1460. Dictionaries pile up in a small store that drops often (open)](bugs/1460-dictionaries-outlive-their-claims.md)
 - [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)
