@@ -9,7 +9,7 @@ import (
 )
 
 // Answer replies to a peer's [Pull.Request]. It keeps no state, and whatever
-// the request, reads about maxWork ids at most. An error is ErrProtocol or the source's.
+// the request, reads about maxWork ids at most. An error is ErrProtocol, ErrOutgrown or the source's.
 func (t *Tree) Answer(request []byte) ([]byte, error) {
 	if len(request) > maxMessage {
 		return nil, protocolError("a request of %d bytes", len(request))
@@ -27,6 +27,9 @@ func (t *Tree) Answer(request []byte) ([]byte, error) {
 	for {
 		if err := a.reply(); err != nil {
 			return nil, err
+		}
+		if a.outgrown { // the reply would hide ids
+			return nil, ErrOutgrown
 		}
 		if len(a.in.rest) == 0 || a.work >= maxWork {
 			return a.out, nil

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -17,11 +16,6 @@ func (p *Pull) Receive(t *Tree, answer []byte) (missing []claim.ID, err error) {
 	v, err := t.view(p.skip)
 	if err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(p.asked, func(t *task) bool { return t.op == opCompare || t.op == opSplit }) {
-		if _, _, err := v.storedNode(span{}); err != nil { // ErrNoNodes must come before any change
-			return nil, err
-		}
 	}
 	in := &reader{rest: answer}
 	for i := 0; len(in.rest) > 0; i++ {

@@ -30,15 +30,16 @@ type Source interface {
 	PutNode(key, value []byte)
 }
 
-// ErrNoNodes is what a Source that offers only its ids returns from Node. That is enough for a round of lists. A
-// Request, Receive or Answer that fails with it has changed nothing, and may be repeated on a whole tree.
-var ErrNoNodes = errors.New("reconcile: the tree's nodes are needed")
+// ErrOutgrown is what Answer returns if it meets a leaf that ids which were never added have filled. It may be repeated once they have been.
+var ErrOutgrown = errors.New("reconcile: the ids have outgrown the tree's nodes")
 
 // A Tree summarises the ids of a Source. It keeps nothing in memory but the
 // ids added since the last Refresh.
 //
 // Whatever reads the tree refreshes it first. From a Refresh until the next
 // Add nothing is written, so readers may then run at the same time.
+//
+// Neither side of a pull need Add the ids that come after it has begun.
 type Tree struct {
 	source Source
 	added  []claim.ID

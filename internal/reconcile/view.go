@@ -13,12 +13,13 @@ const (
 // A view reads a tree as if the ids in skip were absent, and counts its work.
 // It lasts for one call, during which the set does not change.
 type view struct {
-	source  Source
-	skip    Window
-	lost    Window // see Recount
-	work    int
-	trimmed map[span]node // nodes across an edge of skip: two at most on each level
-	buffer  []claim.ID
+	source   Source
+	skip     Window
+	lost     Window // see Recount
+	work     int
+	trimmed  map[span]node // nodes across an edge of skip: two at most on each level
+	buffer   []claim.ID
+	outgrown bool // a leaf has had more ids than were read
 }
 
 // scan calls fn for each id in s at or after from, until fn returns false.
@@ -48,6 +49,13 @@ func (v *view) ids(s span, limit int) ([]claim.ID, error) {
 		return len(v.buffer) < limit
 	})
 	return v.buffer, err
+}
+
+// leaf returns the ids of a span that has no stored node, as far as a leaf holds them.
+func (v *view) leaf(s span) ([]claim.ID, error) {
+	ids, err := v.ids(s, maxLeaf+1)
+	v.outgrown = v.outgrown || len(ids) > maxLeaf
+	return ids[:min(len(ids), maxLeaf)], err
 }
 
 func (v *view) storedNode(s span) (n node, ok bool, err error) {
@@ -94,7 +102,7 @@ func (v *view) summary(s span) (summary, error) {
 	if _, only := n.onlyChild(); ok && (only || n.count() > maxLeaf) {
 		return n.summary(), nil
 	}
-	ids, err := v.ids(s, maxLeaf)
+	ids, err := v.leaf(s)
 	return leafSummary(ids), err
 }
 
@@ -104,7 +112,7 @@ func (v *view) children(s span) (node, error) {
 	if ok || err != nil {
 		return n, err
 	}
-	ids, err := v.ids(s, maxLeaf)
+	ids, err := v.leaf(s)
 	return leafChildren(s, ids), err
 }
 
@@ -126,7 +134,7 @@ func (v *view) fork(s span) (span, node, error) {
 		}
 		s = s.child(i)
 	}
-	ids, err := v.ids(s, maxLeaf)
+	ids, err := v.leaf(s)
 	if len(ids) > 1 {
 		s = spanAround(ids[0], sharedNibbles(ids[0], ids[len(ids)-1]))
 	}

@@ -34,6 +34,8 @@ type memStore struct {
 	syncs int
 	// ingested counts blocks, repeated those that were held already, pooled those that had to wait, and served those read for pulls.
 	ingested, repeated, pooled, served int
+	// folded is the position up to which the nodes of ids are known to count claims.
+	folded uint64
 	// cut is the node's, and adopted the pending claims that it keeps for good.
 	cut     retention.Cut
 	adopted map[int32]bool
@@ -266,12 +268,15 @@ func (s *memStore) Submit(blocks []claim.Block, o store.IngestOptions) func() ([
 	return func() ([]store.Result, error) { return s.Ingest(blocks, o) }
 }
 
-func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error { return fn(s.ids.Tree()) }
+func (s *memStore) WithRanges(fn func(*reconcile.Tree) error) error {
+	s.folded = s.Head()
+	s.node.w.must(s.ids.Tree().Refresh())
+	return fn(s.ids.Tree())
+}
 
-type onlyIDs struct{ *reconcile.Memory }
-
-func (onlyIDs) Node([]byte) ([]byte, bool, error) { return nil, false, reconcile.ErrNoNodes }
-
-func (s *memStore) WithIDs(fn func(*reconcile.Tree) error) error {
-	return fn(reconcile.NewTree(onlyIDs{s.ids}))
+func (s *memStore) WithRangesThrough(position uint64, fn func(*reconcile.Tree) error) error {
+	if s.folded < position {
+		return s.WithRanges(fn)
+	}
+	return fn(reconcile.NewTree(s.ids))
 }

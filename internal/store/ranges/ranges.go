@@ -5,6 +5,7 @@ package ranges
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -34,18 +35,25 @@ func NewKeeper(read func(func(tally.Pinned) error) error, claims uint64) *Keeper
 }
 
 // With calls fn with the tree, which holds still meanwhile.
-func (k *Keeper) With(fn func(*reconcile.Tree) error) error {
-	return k.with(func(*source) error { return nil }, func(s *source) error { return fn(reconcile.NewTree(s)) })
+func (k *Keeper) With(fn func(*reconcile.Tree) error) error { return k.WithThrough(math.MaxUint64, fn) }
+
+// WithThrough is With, but makes no fold if the tree's nodes already count the claims below a seq.
+func (k *Keeper) WithThrough(seq uint64, fn func(*reconcile.Tree) error) error {
+	return k.withThrough(seq, func(*source) error { return nil }, func(s *source) error { return fn(reconcile.NewTree(s)) })
 }
 
 // with brings the tree up to date, and calls locked under mu and then fn without it.
 func (k *Keeper) with(locked, fn func(*source) error) error {
+	return k.withThrough(math.MaxUint64, locked, fn)
+}
+
+func (k *Keeper) withThrough(seq uint64, locked, fn func(*source) error) error {
 	k.mu.Lock()
 	unlock := sync.OnceFunc(k.mu.Unlock)
 	defer unlock()
 	return k.read(func(p tally.Pinned) error {
 		s := newSource(p, k.folded)
-		if s.behind() {
+		if s.behind() && (s.claims < seq || len(s.spared) > 0) {
 			s.nodes = merged(s.nodes)
 			if err := s.fold(); err != nil {
 				return err
