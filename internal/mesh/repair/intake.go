@@ -131,6 +131,9 @@ func (r *Repair) ingest(s *session) {
 		if p.role == backlog || !r.ready && r.seeking() || r.treesAreJoining(l) {
 			options.Source += spread.Backlog
 		}
+		if p.role == backlog && r.isThrough() { // a gap would have each neighbour compare again, and leave gaps of its own
+			options.Source = spread.Fetched
+		}
 		a := p.arrived[p.submitted]
 		wait := r.store.Submit(a.blocks, options)
 		var err error

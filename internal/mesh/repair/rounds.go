@@ -43,7 +43,9 @@ type Rounds struct {
 	pass, contacts                 []uint64
 	passes                         int
 	nextStep, nextVisit, nextAudit time.Duration
-	auditsUplink, putOff, healing  bool
+	// splitAt is when the present heal began, if it is that of a split.
+	splitAt                       time.Duration
+	auditsUplink, putOff, healing bool
 }
 
 // NewRounds returns the rounds of a node that has just started.
@@ -54,6 +56,10 @@ func NewRounds(r *Repair) *Rounds {
 
 // Met notes a complete pull from a peer.
 func (r *Rounds) Met(peer *identity.Node) {
+	if r.splitAt != 0 && !r.wasSplit(r.splitAt) {
+		r.splitAt = 0
+		r.repair.join()
+	}
 	if key := roster.Key(*peer); !slices.Contains(r.contacts, key) {
 		r.contacts = append(r.contacts, key)
 	}
@@ -66,7 +72,7 @@ func (r *Rounds) Advance(s Standing) {
 	if r.repair.crowded() {
 		return
 	}
-	whole, seeking := s.Members.Len() == t.Roster().Len(), r.repair.seeking()
+	whole, seeking := s.Members.Len() == t.Roster().Len(), r.repair.seeking() && !r.repair.isThrough()
 	if whole {
 		r.contacts = r.contacts[:0]
 	} else if t.Due(r.nextStep) {
@@ -122,7 +128,7 @@ func (r *Rounds) visit(s Standing) {
 	if s.Uplink == nil || !s.Ready {
 		gap = min(gap, eagerGap)
 	}
-	if r.repair.seeking() {
+	if r.repair.seeking() && !r.repair.isThrough() {
 		gap, kind, slack, s.Members = min(gap, seekGap), CatchUp, 0, nil
 		if !r.repair.isBehind() {
 			gap = fedGap
@@ -191,21 +197,24 @@ func (r *Rounds) randomPeer() *identity.Node {
 // of the lab. Through the tree, each node would have to wait until its uplink had pulled everything.
 func (r *Rounds) watchForHeal(healing bool) {
 	if !healing && !r.repair.seeking() {
-		r.repair.beforeHeal = r.repair.repaired
+		r.repair.beforeHeal, r.repair.joined, r.splitAt = r.repair.repaired, false, 0
 	}
 	began := healing && !r.healing
 	r.healing = healing
-	if !began {
-		return
+	if now := r.repair.links.Now(); began && r.wasSplit(now) {
+		r.repair.joined, r.splitAt = false, now
+		r.repair.seek()
 	}
+}
+
+// wasSplit reports whether this node has yet to be in sync with a quarter of the lab as it was shortly before a moment.
+func (r *Rounds) wasSplit(at time.Duration) bool {
 	t, stale := r.repair.links, 0
 	for rank := range t.Roster().Nodes {
 		peer := &t.Roster().Nodes[rank]
-		if rank != t.Roster().Rank && !peer.Joining && !peer.Ephemeral && t.Now() > r.repair.host.Watermark(peer)+links.MaxSilence {
+		if rank != t.Roster().Rank && !peer.Joining && !peer.Ephemeral && at > r.repair.host.Watermark(peer)+links.MaxSilence {
 			stale++
 		}
 	}
-	if (stale > 1 || t.Roster().Permanent() < t.Roster().Len()) && 4*stale >= t.Roster().Permanent() {
-		r.repair.seek()
-	}
+	return (stale > 1 || t.Roster().Permanent() < t.Roster().Len()) && 4*stale >= t.Roster().Permanent()
 }
