@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 )
 
@@ -30,9 +31,7 @@ type Verdict struct {
 	Roster    int
 	Connected int
 	Oldest    time.Duration
-	// Recovering is set from the first sign of a heal until enough watermarks are from after the last. AfterHeal lasts until
-	// they have had time to come back for good.
-	Recovering, AfterHeal bool
+	Heal      links.Heal
 	// Listening is set while the node has met all that it knows, but waits to hear whether the lab has others.
 	Listening bool
 	// Earned is set when the node is level with enough of the lab for its disk to be trusted, and is not yet admitted.
@@ -124,10 +123,7 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	}
 	v := Verdict{Until: now + Lifetime}
 	n := t.count(now, &v)
-	v.AfterHeal = now < t.healUntil+recovery
-	if v.AfterHeal {
-		v.Recovering, v.Until = !enough(n.recovered, n.counted), min(v.Until, t.healUntil+recovery)
-	}
+	t.stage(now, &n, &v)
 	wasReady := t.verdict.Ready
 	switch {
 	case t.failure != nil:
@@ -153,11 +149,24 @@ func (t *Table) Judge(now time.Duration) *Verdict {
 	case enough(n.covered, n.counted), wasReady && enough(n.covered, n.counted-n.spared):
 		v.Ready, v.Established = true, true
 	default:
-		v.Established = t.verdict.Established && v.AfterHeal && enough(n.members, n.counted)
+		v.Established = t.verdict.Established && v.Heal != links.Calm && enough(n.members, n.counted)
 		v.Reason = fmt.Sprintf("it is up to date with %d of %d nodes, and needs %d%% of them", n.covered, n.counted, readyPercent)
 	}
 	t.verdict, t.stale = v, false
 	return &t.verdict
+}
+
+// stage fills in how far a heal has come.
+func (t *Table) stage(now time.Duration, n *tally, v *Verdict) {
+	if now >= t.healUntil+recovery {
+		return
+	}
+	v.Heal, v.Until = links.Healed, min(v.Until, t.healUntil+recovery)
+	if now < t.healUntil {
+		v.Heal, v.Until = links.Healing, min(v.Until, t.healUntil)
+	} else if !enough(n.recovered, n.counted) {
+		v.Heal = links.Recovering
+	}
 }
 
 func enough(some, all int) bool { return 100*some >= readyPercent*all }

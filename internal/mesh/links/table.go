@@ -63,6 +63,7 @@ type Config struct {
 // Table is all of a node's links.
 type Table struct {
 	Config
+	Conditions Conditions
 	// process is even and not zero, as a source of claims must be.
 	process uint64
 	roster  *roster.Roster

@@ -96,18 +96,15 @@ func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 		heartbeat.Stuck = h.spread.Stuck() || h.keeper.Needs() > 2*links.Grace
 		heartbeat.Epochs = h.disk.EpochsFor(l)
 		heartbeat.Poll = h.poll.Tell(h.tree.Of(l).Number(), l)
-		if h.verdict.AfterHeal || heartbeat.Healing > 0 {
+		if h.links.Conditions.Heal != links.Calm {
 			heartbeat.Receipts = h.receipts.Tell(h.tree.Of(l).Number(), l)
 		}
 	}
 	return heartbeat
 }
 
-func (h host) Urgent() bool        { return h.flow.Urgent() }
 func (h host) Leads(tree int) bool { return h.tree.Tree(tree).Leads() }
 func (h host) FirstSpans() bool    { return h.tree.FirstSpans() }
-func (h host) Strained() bool      { return h.flow.Strained() }
-func (h host) Filling() bool       { return h.repair.Busy() && !h.verdict.Established }
 
 func (h host) Arrived(l *links.Link, heartbeat links.Heard) {
 	h.tree.Of(l).Hear(l, heartbeat)
@@ -157,7 +154,7 @@ func (h host) Announce()                                  { h.spread.Announce() 
 func (h host) Standing(f *retention.Facts) {
 	now, hosts := h.clocks.Earliest()
 	f.Now, f.Clock, f.Hosts = h.clocks.Steady(), uint64(max(0, now.UnixMicro())), hosts
-	f.Ready, f.Healing, f.Pulling = h.established(), h.coverage.Healing(h.links.Now()) > 0, h.repair.Busy()
+	f.Ready, f.Healing, f.Pulling = h.established(), h.links.Conditions.Heal == links.Healing, h.links.Conditions.Pulling
 }
 
 func (h host) merge(heartbeat links.Heard) {

@@ -245,11 +245,11 @@ func (t *Table) Hear(number int, l *links.Link, heartbeat links.Heard) {
 }
 
 // Advance does what is due. Outside a heal it only keeps this node's own receipts, for when one begins.
-func (t *Table) Advance(healing bool) {
+func (t *Table) Advance() {
 	t.seal()
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *neighbour) bool { return n.link.Closed() })
 	for i := range t.trees {
-		t.forget(i, healing)
+		t.forget(i, t.links.Conditions.Heal != links.Calm)
 	}
 	t.check()
 	t.fetch()

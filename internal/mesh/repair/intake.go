@@ -128,7 +128,7 @@ func (r *Repair) ingest(s *session) {
 	for ; p.submitted < min(len(p.arrived), r.store.Depth()); p.submitted++ {
 		options := store.IngestOptions{Source: l.Hello().Process, Admit: r.host.Admit(cuts.Of(p.heartbeat.Cuts)), RefuseMissing: p.peerLags()}
 		// A node that is filling may get its backlog a few claims at a time, from peers that have only begun.
-		if p.role == backlog || !r.ready && r.seeking() || r.treesAreJoining(l) {
+		if p.role == backlog || !r.established() && r.seeking() || r.treesAreJoining(l) {
 			options.Source += spread.Backlog
 		}
 		if p.role == backlog && r.isThrough() { // a gap would have each neighbour compare again, and leave gaps of its own

@@ -28,9 +28,6 @@ type Standing struct {
 	// Members is its tree, and Uplink is nil at the root.
 	Members roster.Set
 	Uplink  *links.Link
-	// Late is set if it or the lab is overloaded, Healing while a backlog is being pulled anywhere in its tree, and
-	// Settled if it is ready and neither.
-	Ready, Late, Healing, Settled bool
 }
 
 // Rounds chooses the pulls that no link calls for. It makes one pass after another over the roster, in random order, and
@@ -68,7 +65,7 @@ func (r *Rounds) Met(peer *identity.Node) {
 // Advance asks for the pulls that are due.
 func (r *Rounds) Advance(s Standing) {
 	t := r.repair.links
-	r.watchForHeal(s.Healing)
+	r.watchForHeal(t.Conditions.Heal == links.Healing)
 	if r.repair.crowded() {
 		return
 	}
@@ -85,11 +82,11 @@ func (r *Rounds) Advance(s Standing) {
 	}
 	if t.Now() >= r.nextAudit {
 		r.nextAudit = t.Now() + t.Jitter(passEvery)
-		if s.Settled {
+		if t.Conditions.Settled() {
 			r.audit(s)
-		} else if !s.Ready { // its uplink may be holding it back
+		} else if !t.Conditions.Established { // its uplink may be holding it back
 			r.repair.seek()
-		} else if r.putOff = !r.putOff; !r.putOff && !s.Late { // a lying uplink can feign a heal for ever
+		} else if r.putOff = !r.putOff; !r.putOff && t.Conditions.Load == links.KeepsUp { // a lying uplink can feign a heal for ever
 			r.auditsUplink = true
 			r.audit(s)
 		}
@@ -125,7 +122,7 @@ func (r *Rounds) refreshContact(members roster.Set) {
 func (r *Rounds) visit(s Standing) {
 	t, kind, slack := r.repair.links, Mend, step
 	gap := passEvery / time.Duration(max(1, t.Roster().Len()-s.Members.Len()))
-	if s.Uplink == nil || !s.Ready {
+	if s.Uplink == nil || !t.Conditions.Established {
 		gap = min(gap, eagerGap)
 	}
 	if r.repair.seeking() && !r.repair.isThrough() {
@@ -137,7 +134,7 @@ func (r *Rounds) visit(s Standing) {
 		}
 	}
 	// When a crowded lab starts, handshakes take the processor that its trees need.
-	if !s.Ready {
+	if !t.Conditions.Established {
 		gap += t.Lost() / 2
 	}
 	r.nextVisit = min(max(r.nextVisit, t.Now()-slack), t.Now()+gap)
@@ -147,7 +144,7 @@ func (r *Rounds) visit(s Standing) {
 		}
 		peer, stale := r.outside(r.pass[0], s.Members)
 		r.pass = r.pass[1:]
-		if stale && (kind == CatchUp || !s.Ready || !r.skips(peer)) {
+		if stale && (kind == CatchUp || !t.Conditions.Established || !r.skips(peer)) {
 			r.repair.Pull(peer, kind)
 		}
 		// Only a seeker that is behind hurries past a peer that is in sync, or all that had finished would fall on the few that had not.

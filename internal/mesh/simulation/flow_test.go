@@ -33,6 +33,7 @@ func flowAmong(t *testing.T, nodes int, watermarks time.Duration) (*links.Table,
 	lab.AddNode("up", "127.0.0.1:1")
 	self := lab.AddNode("leaf", "127.0.0.2:1")
 	table := links.New(flowStart, links.Config{Name: "leaf", Enrolment: self.Enrolment(), Registry: lab.Registry(), Rand: rand.New(rand.NewPCG(1, 1))})
+	table.Conditions.Established = true
 	up, _ := table.Roster().View.Node("up")
 	window := flow.New(table, medianAge(watermarks))
 	window.Add(table.Dial(up, wire.Tree), 0, true)
@@ -41,8 +42,11 @@ func flowAmong(t *testing.T, nodes int, watermarks time.Duration) (*links.Table,
 
 func TestASlowTripNarrowsTheWindowButInAHeal(t *testing.T) {
 	for _, healing := range []bool{false, true} {
-		_, window := flowOfALeaf(t, 0)
-		if share := window.Share(flow.Standing{Trip: 2 * time.Second, Healing: healing}); (share.All == 1) != healing {
+		table, window := flowOfALeaf(t, 0)
+		if healing {
+			table.Conditions.Heal = links.Healing
+		}
+		if share := window.Share(flow.Standing{Trip: 2 * time.Second}); (share.All == 1) != healing {
 			t.Errorf("healing: %v, and the share is %v", healing, share.All)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 var backlogFlag = flag.Int("backlog", 0, "the claims that each side lacks in TestWhereALargeHealsTimeGoes, which is otherwise skipped")
@@ -109,4 +111,24 @@ func TestWhereALargeHealsTimeGoes(t *testing.T) {
 		comparisons, lapsed = comparisons+sent[rank].comparisons, lapsed+min(n.lapses, 1)
 	}
 	fmt.Printf("for each node, %d comparisons and %d dials; %d nodes refused reads\n", comparisons/w.nodes, (w.dials-dials)/w.nodes, lapsed)
+}
+
+// Claims that leave the pools lie all over the range of ids, so each comparison reads nearly every id.
+func TestANodeThatHasItsBacklogComparesLittle(t *testing.T) {
+	t.Parallel()
+	const missing = 20_000
+	w := afterTenMinutes(t, 16, missing)
+	comparisons := 0
+	for _, n := range w.all {
+		n.tamper = func(message wire.Message) wire.Message {
+			if compare, is := message.(*wire.Compare); is && compare.First && len(n.store.log) >= 2*missing {
+				comparisons++
+			}
+			return message
+		}
+	}
+	w.timeEachNode(missing)
+	w.within(15*time.Second, "one tree", w.oneTree)
+	t.Log("CMP", float64(comparisons)/float64(w.nodes))
+	atMost(t, "comparisons for each node", float64(comparisons)/float64(w.nodes), 70)
 }

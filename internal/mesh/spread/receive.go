@@ -58,7 +58,7 @@ func keep(frame *wire.Stream) (release func()) {
 func (s *Spread) onStream(st *stream, frame *wire.Stream) bool {
 	l := st.link
 	a := &arrival{from: st, frame: frame, at: s.links.Now(), release: keep(frame)}
-	a.options = store.IngestOptions{Source: l.Hello().Process, RefuseMissing: s.host.Filling(), Admit: s.host.AdmitOn(l)}
+	a.options = store.IngestOptions{Source: l.Hello().Process, RefuseMissing: s.links.Conditions.Filling(), Admit: s.host.AdmitOn(l)}
 	if frame.Answers {
 		if st.asked == nil {
 			return false

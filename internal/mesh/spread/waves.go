@@ -128,7 +128,7 @@ func (s *Spread) lead(w *wave) {
 	}
 	w.news = len(w.falling)
 	// A wave that only follows the first tree's needs no heartbeat, unless the next would be too late for one.
-	beats := tree == 0 || news || len(p.keys) > 0 || named >= fullWave || s.host.Urgent() || now+s.period() > w.beatAt+idleBeat
+	beats := tree == 0 || news || len(p.keys) > 0 || named >= fullWave || s.links.Conditions.Urgent || now+s.period() > w.beatAt+idleBeat
 	if beats {
 		w.beatAt = now
 	}

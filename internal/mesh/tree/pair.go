@@ -87,10 +87,10 @@ func (p *Pair) Count() (changed bool) {
 }
 
 // Search is Tree.Search, in both.
-func (p *Pair) Search(s Standing) {
+func (p *Pair) Search() {
 	for i, t := range p.trees {
 		other := p.trees[1-i]
-		t.Search(s, other.place() != 0 && t.uplink != nil && t.isOverdue() && other.bringsNothing(t.record.beat))
+		t.Search(other.place() != 0 && t.uplink != nil && t.isOverdue() && other.bringsNothing(t.record.beat))
 	}
 }
 

@@ -58,9 +58,9 @@ func (t *Tree) bringsNothing(beat time.Duration) bool {
 
 // judgeUplink reports whether it is poor. It is not to blame for this node's stalls, nor for an overload that came first.
 // Its silence is borne a third as long if it is alone, the other tree bringing nothing either. It then stays poor until it speaks.
-func (t *Tree) judgeUplink(s Standing, alone bool) bool {
+func (t *Tree) judgeUplink(alone bool) bool {
 	r := &t.record
-	if s.Overloaded && !r.poor || t.links.StalledAt() > r.heardAt {
+	if t.links.Conditions.Hampered() && !r.poor || t.links.StalledAt() > r.heardAt {
 		r.debt, r.heardAt = 0, t.links.Now()
 	}
 	limit := t.links.Patience(poorAfter)

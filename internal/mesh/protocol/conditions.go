@@ -1,0 +1,15 @@
+package protocol
+
+// The Conditions come in two halves, because flow control reads the first and decides the second.
+
+func (m *Machine) assessHeal() {
+	c, v := &m.links.Conditions, &m.verdict
+	c.Established, c.Split = v.Established, 4*v.Connected <= 3*v.Roster
+	c.Heal, c.Pulling = v.Heal, m.repair.Busy()
+}
+
+func (m *Machine) assessLoad() {
+	c := &m.links.Conditions
+	c.Load, c.Urgent = m.flow.Load(m.gate.Refusing())
+	c.Occupied = m.spread.Busy()+m.keeper.Busy() > 0.25 || m.links.Starved()
+}
