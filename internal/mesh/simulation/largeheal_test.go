@@ -114,21 +114,20 @@ func TestWhereALargeHealsTimeGoes(t *testing.T) {
 }
 
 // Claims that leave the pools lie all over the range of ids, so each comparison reads nearly every id.
-func TestANodeThatHasItsBacklogComparesLittle(t *testing.T) {
+func TestANodeThatHasItsBacklogSeeksNoMorePeers(t *testing.T) {
 	t.Parallel()
-	const missing = 20_000
-	w := afterTenMinutes(t, 16, missing)
-	comparisons := 0
+	const missing = 10_000
+	w := afterTenMinutes(t, 40, missing)
+	dials := 0
 	for _, n := range w.all {
 		n.tamper = func(message wire.Message) wire.Message {
-			if compare, is := message.(*wire.Compare); is && compare.First && len(n.store.log) >= 2*missing {
-				comparisons++
+			if hello, is := message.(*wire.Hello); is && hello.Purpose == wire.Repair && len(n.store.log) >= 2*missing {
+				dials++
 			}
 			return message
 		}
 	}
 	w.timeEachNode(missing)
 	w.within(15*time.Second, "one tree", w.oneTree)
-	t.Log("CMP", float64(comparisons)/float64(w.nodes))
-	atMost(t, "comparisons for each node", float64(comparisons)/float64(w.nodes), 70)
+	atMost(t, "dials for each node, which has two uplinks to compare with", float64(dials)/float64(w.nodes), 5.5)
 }
