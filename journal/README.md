@@ -193,6 +193,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
+- [What `verify` costs](measurements/what-verify-costs.md)
 
 ### Reviews and whole-lab checks
 

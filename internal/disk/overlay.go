@@ -9,13 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
 // Overlay shows a file system with changes that never reach it. What is written goes to files with no name in the
 // system's temporary folder, so it is gone however the process ends. Nothing is durable.
 type Overlay struct {
-	base FS
+	base    FS
+	settled atomic.Bool
 
 	mu sync.Mutex
 	// names holds each path that has been opened, made or removed. A nil file stands for one that is removed.
@@ -61,7 +63,7 @@ func (o *Overlay) find(path string) (*overlaid, error) {
 	if err != nil {
 		return nil, errors.Join(err, base.Close())
 	}
-	o.names[path] = &overlaid{base: base, split: size, size: size, users: 1}
+	o.names[path] = &overlaid{settled: &o.settled, base: base, split: size, size: size, users: 1}
 	return o.names[path], nil
 }
 
@@ -154,6 +156,7 @@ func (o *Overlay) Close() (err error) {
 
 // overlaid is a file of an Overlay. Its bytes below split are the base's, and the rest are in scratch, at their own offsets.
 type overlaid struct {
+	settled     *atomic.Bool
 	mu          sync.RWMutex
 	base        File     // nil if the file is new
 	scratch     *os.File // nil until it is written
@@ -174,6 +177,19 @@ func (f *overlaid) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	more, err := f.scratch.ReadAt(p[n:], offset+int64(n))
 	return n + more, err
+}
+
+// Settle promises that no sound byte of the base will be written over from now on, so its files can be mapped.
+func (o *Overlay) Settle() { o.settled.Store(true) }
+
+// Map maps a file that has not been changed, once its overlay is settled.
+func (f *overlaid) Map(size int64) ([]byte, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if mapper, ok := f.base.(Mapper); ok && f.split == f.size && f.settled.Load() {
+		return mapper.Map(size)
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // takeOver moves the bytes from an offset on to scratch.

@@ -50,6 +50,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	if err != nil {
 		return a.Report, err
 	}
+	overlay.Settle()
 	s.db.OnMend(func(problem string) { a.problem(nil, problem) })
 	if found := s.manifest.Found(); found.Inner.Damaged || found.Outer.Damaged {
 		a.problem(nil, manifest.ErrDamaged.Error())
