@@ -163,7 +163,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### The store
 
-- [A smaller index](design/a-smaller-index.md)
+- [A smaller index](design/a-smaller-index.md) (superseded)
+- [An index of 119 bytes a claim](design/an-index-of-119-bytes.md)
 - [The node's record of when it accepted claims](design/arrivals.md)
 - [Making ingest cheap](design/cheap-ingest.md)
 - [Reads on a store far larger than memory](design/cold-reads.md)

@@ -1,5 +1,7 @@
 # A smaller index
 
+> Superseded by [An index of 119 bytes a claim](an-index-of-119-bytes.md).
+
 ## The problem
 
 A claim was to take 0.6 of the disk that it took at 6bb436f. With `compress` the log met that, but cards had taken the index from 178 bytes a claim to 202, and it would have had to be about 130.

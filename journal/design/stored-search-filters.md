@@ -25,4 +25,8 @@ They are deleted once three quarters of their claims have expired. Otherwise a f
 We had meant to give each count up to 32 a list. But a claim adds at most one witness, so a list for *every* count costs at most one entry for each such claim: 0.3 bytes a claim in all.
 `min_cited` keeps its powers of two, since one summary can add thousands.
 
+## Measured
+
+At 12 million claims the first search for an absent word went from 491 ms to 23, and a warm `min_count=5` from 571 to 90. [All the figures](an-index-of-119-bytes.md#what-it-cost) include the searches that got slower. It was not run at 150 million again.
+
 Topic: The store
