@@ -1,5 +1,7 @@
 # A compressed log
 
+> Superseded by [Packed claims: the codec and the log](packed-claims.md).
+
 ## The question
 
 Writing a claim to the log costs 0.5 to 1 µs, and up to 5 on a virtual machine that has to fetch each fresh page from its host. Would fewer bytes pay for compressing them?
