@@ -168,7 +168,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The node's record of when it accepted claims](design/arrivals.md)
 - [Making ingest cheap](design/cheap-ingest.md)
 - [Reads on a store far larger than memory](design/cold-reads.md)
-- [A compressed log](design/compressed-log.md)
+- [A compressed log](design/compressed-log.md) (superseded)
 - [Flushing the log](design/flushing-the-log.md)
 - [A full store](design/full-store.md)
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
@@ -176,6 +176,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Mending the index in place](design/mending-the-index.md)
 - [One manifest](design/one-manifest.md)
 - [One pipeline for every way in](design/one-way-in.md)
+- [Packed claims: the codec and the log](design/packed-claims.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
 - [Search that ingest does not pay for](design/searching.md)
@@ -690,5 +691,5 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1390. `--from now` beside a wiped node skips a backdated finding](bugs/1390-from-now-beside-a-wiped-node.md)
 - [1400. The last release's import undoes a retraction](bugs/1400-released-import-undoes-a-retraction.md)
 - [1410. A node kept its first reason for not writing](bugs/1410-the-first-reason-hid-the-lasting-one.md)
-- [1460. Dictionaries pile up in a small store that drops often (open)](bugs/1460-dictionaries-outlive-their-claims.md)
+- [1460. Dictionaries pile up in a small store that drops often](bugs/1460-dictionaries-outlive-their-claims.md)
 - [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)

@@ -165,17 +165,54 @@ func (l *Log) MendDictionaries(report func(problem string)) error {
 	return nil
 }
 
-// sweepDictionaries deletes those that no file needs. It needs rewriting.
-func (l *Log) sweepDictionaries() error {
-	names, err := l.fs.List(l.dir)
+// leastUse is the bytes of frames that are worth an old dictionary's room and memory.
+const leastUse = 6 << 20
+
+// littleUsed returns the dictionaries whose claims should be packed again with the current one, if the disk has room for that.
+func (l *Log) littleUsed() map[pack.DictionaryID]bool {
+	current := l.current.Load()
+	if free, err := l.fs.Free(l.dir); err != nil || free < 2*leastUse || current == nil {
+		return nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	all, use, little := l.segments(), map[pack.DictionaryID]int64{}, map[pack.DictionaryID]bool{}
+	for i, s := range all {
+		if s.packed == nil {
+			continue
+		}
+		for _, id := range s.packed.dictionaries {
+			use[id] += s.size.Load() / int64(len(s.packed.dictionaries))
+			little[id] = use[id] < leastUse && id != current.ID() && i < len(all)-2 // peers may still use one of the last files'
+		}
+	}
+	return little
+}
+
+// sweepDictionaries deletes those that no file needs, and has Pack see to the files that keep little used ones. It needs rewriting.
+func (l *Log) sweepDictionaries() error {
+	names, err := l.fs.List(l.dir)
+	little := l.littleUsed()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments() {
+		if p := s.packed; p != nil && slices.ContainsFunc(p.dictionaries, func(id pack.DictionaryID) bool { return little[id] }) {
+			p.mu.Lock()
+			p.Loose = max(p.Loose, s.size.Load()/worthPacking+1)
+			p.mu.Unlock()
+		}
+	}
 	all, needed := l.dictionaries, l.neededDictionaries()
 	all.saving.Lock()
 	defer all.saving.Unlock()
 	if id := all.expected.Load(); id != nil {
 		needed = append(needed, *id)
 	}
+	all.mu.Lock()
+	all.cached = slices.DeleteFunc(all.cached, func(d *pack.Dictionary) bool {
+		return !slices.Contains(needed, d.ID()) && d.ID() != l.current.Load().ID()
+	})
+	all.mu.Unlock()
 	for id := range all.saved {
 		if !slices.Contains(needed, id) {
 			delete(all.saved, id)

@@ -341,3 +341,29 @@ func FuzzAPackedFileIsReadOrPassedOver(f *testing.F) {
 		scan(t, open(t, fs))
 	})
 }
+
+func TestAFewSurvivorsOfEachDropKeepNoDictionaryOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	fs := disktest.New()
+	l := open(t, fs)
+	l.StartPacking()
+	var kept, last []Record
+	for seed := range uint64(12) {
+		var doomed []Span
+		for i, r := range last {
+			if i%50 == 0 {
+				kept = append(kept, r)
+			} else {
+				doomed = append(doomed, Span{r.Position, r.End()})
+			}
+		}
+		last = writeClaims(t, l, seed, 1000, nil)
+		packAll(t, l)
+		must(t, errors.Join(drop(l, doomed), l.Reclaim(t.Context(), trusted)))
+	}
+	packAll(t, l)
+	wantRecords(t, open(t, fs.Crash(nil)), append(kept, last...))
+	if files := strings.Count(fmt.Sprint(fs.Files("log")), dictionarySuffixes[1]); files > 3 || len(l.dictionaries.cached) > 3 {
+		t.Errorf("%d dictionaries are on the disk, and %d in memory", files, len(l.dictionaries.cached))
+	}
+}

@@ -46,8 +46,11 @@ func (l *Log) writePacked(ctx context.Context, r Span, workers func() int, fill 
 			err = errors.Join(err, l.fs.Remove(filepath.Join(l.dir, keptTemp)), w.out.file.Close())
 		}
 	}()
-	n := workers()
+	n, little := workers(), l.littleUsed()
 	err = fill(func(r Record) error {
+		if r.Code != nil && little[r.Code.Dictionary().ID()] && r.unpack() {
+			r.Code = nil
+		}
 		w.batch, w.batchBytes = append(w.batch, r), w.batchBytes+r.Size()
 		if w.batchBytes < n*n*packedAtOnce {
 			return nil

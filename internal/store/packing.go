@@ -88,7 +88,7 @@ func (s *Store) startPackingIfAllowed() {
 }
 
 // packLog packs what came plain. While claims come it takes a fifth of a core, or a whole one if there are several to
-// spare, and once they stop half of all. It waits for the end of a backlog. A file that it cannot pack stays as it is.
+// spare, and half of all once they stop or it falls behind. It waits for the end of a backlog. A file that it cannot pack stays as it is.
 func (s *Store) packLog(ctx context.Context) {
 	head, changed := s.Head(), time.Now()
 	idle := func() bool {
@@ -98,7 +98,7 @@ func (s *Store) packLog(ctx context.Context) {
 		return time.Since(changed) >= packingRest
 	}
 	workers := func() int {
-		if !idle() || s.log.Loose() < leastForWorkers {
+		if loose := s.log.Loose(); loose < leastForWorkers || !idle() && loose < s.log.Bytes()/behindShare {
 			return 1
 		}
 		s.options.Widen()
@@ -133,8 +133,8 @@ func (s *Store) packLog(ctx context.Context) {
 	}
 }
 
-// An idle store packs on several cores once that would gain so many bytes.
-const leastForWorkers, mostPackers = 8 << 20, 8
+// A store packs on several cores once that would gain so many bytes and, unless it is idle, this share of its log.
+const leastForWorkers, behindShare, mostPackers = 8 << 20, 24, 8
 
 // mostPutOff is the gain, in bytes, beyond which packing goes on even during a backlog.
 const mostPutOff = 512 << 20

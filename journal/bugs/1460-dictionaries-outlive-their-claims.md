@@ -1,7 +1,9 @@
-# 1460. Dictionaries pile up in a small store that drops often (open)
+# 1460. Dictionaries pile up in a small store that drops often
 
 Found by a model, in [the run that measured `--total`](../design/a-store-that-levels-off.md). After a million claims under a total of 50,000, a node's log had 38 dictionaries, each
 in two files: 30 MB, beside 18 MB of claims. Its memory had risen from 41 to 242 MiB. With a plain log, disk and memory stayed level.
 
 **Cause, by reading.** After a drop, the survivors of a file are packed again with a new dictionary, since the old one is the text of claims that have gone. Retractions and their ancestors
 stay for good, so each such file keeps its dictionary. The cache of dictionaries is bounded, at 80 MiB, but the files are not.
+
+Fixed: the claims of an old dictionary that under 6 MiB of frames use are packed again with the current one, and a deleted dictionary leaves memory. See `TestAFewSurvivorsOfEachDropKeepNoDictionaryOfTheirOwn`.

@@ -65,11 +65,38 @@ The encoder's time is misses of the cache, in the index and then in the dictiona
 - **Renewal.** Each time that a node has packed as much as its log holds, it packs a sample with its dictionary. Only if the result has moved by 4%, or the sample has grown, does it make another, which must gain 2% and pay for its room.
   Making one each time took, by estimate, a fifth of all the CPU of packing.
 - **Expiry** copies survivors' codes. If over half of a file has gone it packs them again, with a dictionary that the file did not use, so the old one goes. A file that loses less keeps its dictionary, with any pieces of dropped text in it.
+  That alone let [each drop's survivors keep a dictionary for good](../bugs/1460-dictionaries-outlive-their-claims.md), so the claims of one that is little used are packed again too.
 
 Two mistakes came of the log's having two sizes. Headroom on the disk was worked out from the plain size, so a log that packed well called an empty disk full. And a log that shrank was taken for one that had taken claims.
 
 ## Measured
 
-RESULTS
+Bytes a claim at rest, with the dictionaries (`bench/anatomy`, one run each, on a seed that nothing was tuned on). The index adds 118 to 123.
+
+| Claims | Words | Mix |
+| --- | --- | --- |
+| Plain | 728 | 950 |
+| 300,000 | 307 | 306 |
+| 2 million | 294 | 311 |
+
+The aim is met for words and missed for the mix, of which about 140 bytes are signatures, parents and hashes of evidence. The mix's vocabulary drifts, so each dictionary goes from 0.31 of
+the plain size to 0.34 before it is renewed. Renewing four times as often would gain about 2% by estimate, but each dictionary takes 3 MB of memory.
+The last figure is after 15 s of rest. Another run had 357 after 5 s, probably since one core had fallen behind a fill of about 20,000 claims a second. A store that falls behind now packs on several.
+Real nodes on a busy machine, under `load` at 8,000 claims a second for 300,000 claims: one on the mix had 298 within 5 s of the end, and three on words had 305 within 15 s.
+
+`bench/ingest -form plain` beside `-form packed`, on one core of a quiet machine, with 400,000 claims of the mix. Medians and ranges of three runs each, in turn.
+
+| | Plain | Packed |
+| --- | --- | --- |
+| Live waves, CPU µs a claim | 15.9 (15.1-16.4) | 19.5 (19.1-20.7) |
+| A refill with no network | 12.6 (12.5-13.0) | 16.5 (15.4-16.8) |
+| A rebuild of the index | 5.3 (5.1-6.1) | 9.7 (8.6-10.3) |
+| A cold start, ms | 52 (41-64) | 50 (48-64) |
+| One claim by id, cold, µs | 149 (145-175) | 189 (141-226) |
+| The same, warm | 9.0 (7.7-10.3) | 20.7 (17.9-23.0) |
+| Reading and hashing every claim, warm, µs a claim | 2.1 (2.0-2.2) | 6.3 (5.0-6.6) |
+
+So unpacking adds 3.6 µs, before what it saves on the links, where 3 was the aim. A start is as quick as before, and a cold read about a quarter slower. A scan of the log misses its aim by far:
+it pays for unpacking, and did little else. Packing a plain log in the background takes about 44 µs a claim, with making dictionaries and reading back: some 2.5 hours of one core for 200 million.
 
 Topic: The store
