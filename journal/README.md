@@ -118,6 +118,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Containers and proxies](design/containers-and-proxies.md)
 - [Two processes with one key](design/copied-nodes.md)
 - [Draining a large pool](design/draining-a-large-pool.md)
+- [Ephemeral nodes: the lab is its permanent ones (bug 1021)](design/ephemeral-nodes.md)
 - [Feature levels, and keeping old releases out](design/feature-levels.md)
 - [A pager that can be killed and moved](design/paging.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
