@@ -42,7 +42,11 @@ func TestABadSectorAnywhereIsMendedAndReported(t *testing.T) {
 	forSeeds(t, 1, func(t *testing.T, rng *rand.Rand) {
 		sound, live := disktest.New(), newModel()
 		db := openTest(t, sound)
-		live.commitRounds(t, rng, db, 7, 200)
+		writes := 200
+		if testing.Short() {
+			writes = 30
+		}
+		live.commitRounds(t, rng, db, 7, writes)
 		must(t, db.Close())
 		for _, path := range sound.Files(testDir) {
 			content := contentOf(t, sound, path)
