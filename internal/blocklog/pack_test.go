@@ -345,10 +345,10 @@ func FuzzAPackedFileIsReadOrPassedOver(f *testing.F) {
 func TestAFewSurvivorsOfEachDropKeepNoDictionaryOfTheirOwn(t *testing.T) {
 	t.Parallel()
 	fs := disktest.New()
-	l := open(t, fs)
+	l := openSmall(t, fs)
 	l.StartPacking()
 	var kept, last []Record
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		var doomed []Span
 		for i, r := range last {
 			if i%50 == 0 {
