@@ -55,7 +55,7 @@ func (l *Log) writePacked(ctx context.Context, r Span, workers func() int, fill 
 		if w.batchBytes < n*n*packedAtOnce {
 			return nil
 		}
-		err := errors.Join(w.flush(n), ctx.Err())
+		err := errors.Join(w.flush(n), w.stopped(ctx))
 		n = workers()
 		return err
 	})
@@ -74,6 +74,15 @@ func (l *Log) writePacked(ctx context.Context, r Span, workers func() int, fill 
 		return nil, err
 	}
 	return w.out, w.compare(ctx)
+}
+
+// stopped lets a small file be finished, or drops that come often would each stop a reclaim before it had freed anything.
+func (w *packedWriter) stopped(ctx context.Context) error {
+	const small = 8 << 20
+	if err := ctx.Err(); err != nil && w.out.plainSize() > small {
+		return err
+	}
+	return nil
 }
 
 func (w *packedWriter) flush(workers int) (err error) {
@@ -163,7 +172,7 @@ func (w *packedWriter) compare(ctx context.Context) error {
 			}
 			addTo(sum, &r, left[0])
 		}
-		return ctx.Err()
+		return w.stopped(ctx)
 	})
 	if err == nil && sum.Sum64() != w.sum.Sum64() {
 		return errMiswritten

@@ -100,7 +100,7 @@ func (l *Log) retire(ctx context.Context, ids []pack.DictionaryID) error {
 	if !slices.Contains(ids, l.current.Load().ID()) {
 		return nil
 	} else if all := l.segments(); l.hasSample() {
-		return l.renew(ctx, all[len(all)-1], nil)
+		return l.renew(context.WithoutCancel(ctx), all[len(all)-1], nil) // or drops that come often would each start it again
 	}
 	l.useDictionary(nil)
 	return nil
