@@ -6,3 +6,5 @@ It now has a case, which shares the node's core with five busy loops. 61 s after
 
 **Cause.** By an earlier profile, the ids land all over the range tree, so each refresh hashes most of its leaves again ([catching-up.md](../design/catching-up.md#releasing-orphans)). We did not profile this run, and tried no fix.
 Releasing a root's children in the order of their ids is the first thing to try. Nothing is lost meanwhile, and `TestManyOrphans` has this shape at a smaller size.
+
+At 615c9461, 189,696 were still pending after 61 s, and the node had had 15.6 s of processor: 26 µs for each claim released.

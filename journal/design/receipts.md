@@ -40,6 +40,10 @@ A node that falls under 45% in a heal stays *established*: it keeps its children
 | Before | 1 | 0 | 787 |
 | Receipts | 24 | 0 | 778 |
 
+On 200 real nodes with an eighth of a core each, every node covered at least 100 throughout, and none refused a read: with no load, under load, and with a cut falling due.
+Under load the heal took 21.7 s with receipts and 21.3 without, and a node used 2.4 s of CPU against 2.2, in one run each.
+That load cites its own side only. Receipts do not save a lab with [an eightieth of a core for each node](../bugs/509-heal-while-collecting.md).
+
 The simulation now checks every node's watermark for every peer against what that peer acknowledged. It had checked only at full coverage, so it could not have seen a false 8 of 16.
 
 Topic: Repair and readiness

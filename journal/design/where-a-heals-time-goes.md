@@ -63,7 +63,13 @@ On real nodes, in another lab, all but the third took comparing from 28 s to 21.
 
 The wait was the best of the three, and is not kept. `TestALongHealIsSharedOutAndRefusesNothing` then missed its 14 s on all four seeds: some claims come only by that comparison.
 
-BENCH
+**On 200 real nodes the changes showed no gain in time.** With 7% of claims pending and a cut falling due, they took 28.6, 29.0 and 26.7 s, at ratios of 1.59, 1.63 and 1.40.
+Without them one run took 27.4 s, at 1.65. Its other two were cut off by a limit on the whole run that all six came within 5 s of, so they say little.
+
+    heal -nodes 200 -agents 1000 -cores 0.125 -minutes 2 -fill 2600 -orphans 0.07 -rate 0 -retain 1.5
+
+Both builds used nearly twice the CPU of the first table's. They had a packed log and still sent plain blocks, so a server unpacked each claim and its puller packed it again.
+In a profile of 16 nodes, their start included, packing was 53% and serving 12%. Comparing was 3%.
 
 ## Not built: one list of wanted ids, and one fetcher
 
