@@ -111,6 +111,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
+- [Where a heal's time goes](design/where-a-heals-time-goes.md)
 
 ### Running a lab
 
