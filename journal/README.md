@@ -695,3 +695,4 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1410. A node kept its first reason for not writing](bugs/1410-the-first-reason-hid-the-lasting-one.md)
 - [1460. Dictionaries pile up in a small store that drops often](bugs/1460-dictionaries-outlive-their-claims.md)
 - [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)
+- [1520. A kill during a drop, and then an upgrade, was taken for a loss](bugs/1520-a-kill-during-a-drop-taken-for-a-loss.md)

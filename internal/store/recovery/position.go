@@ -44,10 +44,11 @@ func logLacks(l ledger.State, log *blocklog.Log, f *manifest.Flushed) (bool, err
 	if known || expired || err != nil {
 		return false, err
 	}
-	if l.Base == 0 || end > log.EndAtDrop() {
+	if l.Base == 0 {
 		return true, nil
 	}
-	// A rebuild has closed the gaps that drops left. That can only raise the seq at an offset, where a loss lowers it.
+	// A rebuild has closed the gaps that drops left, and may have counted a drop that never reached the log.
+	// Either can only raise the seq at an offset, where a loss lowers it.
 	now, err := l.MarkBefore(end)
-	return now.Claims < p.Claims, err
+	return now.Claims < p.Claims || end > log.EndAtDrop() && now.Stamp != p.Stamp, err
 }
