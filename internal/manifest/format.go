@@ -44,12 +44,17 @@ func frame(value any) []byte {
 	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
+// frameSize returns the size that a frame's header gives.
+func frameSize(b []byte) int64 {
+	return int64(headerSize) + int64(binary.LittleEndian.Uint32(b[len(magic)+1:])) + crc32.Size
+}
+
 // unframe reads the frame at the start of b. The error is ErrDamaged or ErrNewer.
 func unframe[T any](b []byte) (*T, error) {
 	if len(b) < headerSize || !bytes.HasPrefix(b, []byte(magic)) {
 		return nil, ErrDamaged
 	}
-	end := int64(headerSize) + int64(binary.LittleEndian.Uint32(b[len(magic)+1:]))
+	end := frameSize(b) - crc32.Size
 	if end+crc32.Size > int64(len(b)) || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
 		return nil, ErrDamaged
 	}

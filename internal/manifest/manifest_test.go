@@ -100,11 +100,14 @@ func TestNoOneBitMatters(t *testing.T) {
 	must(t, m.Update(atEpoch(2, 3)))
 	want := open(t, fs).Found()
 	for _, path := range []string{"node/manifest", "node/data/manifest"} {
-		for _, start := range []int64{0, noteSize, pageSize, pageSize + leastSlot} {
+		for _, start := range []int64{0, noteSize, pageSize / 2, pageSize, pageSize + leastSlot} {
 			for bit := 8 * start; bit < 8*(start+128); bit++ {
 				must(t, fs.FlipBit(path, bit))
 				if got := open(t, fs).Found(); !reflect.DeepEqual(got, want) {
 					t.Fatalf("bit %d of %s: got %+v, want %+v", bit, path, got, want)
+				}
+				if Check(fs, path) == nil {
+					t.Fatalf("bit %d of %s passed the check", bit, path)
 				}
 				must(t, fs.FlipBit(path, bit))
 			}

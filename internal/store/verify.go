@@ -46,6 +46,9 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	if problem := arrivals.Check(overlay, filepath.Join(o.Dir, arrivalsFile)); problem != nil {
 		a.problem(nil, problem.Error())
 	}
+	if problem := manifest.Check(overlay, filepath.Join(o.Dir, manifest.Name)); problem != nil {
+		a.problem(nil, problem.Error())
+	}
 	s, err := recoverStore(o, func(problem string) { a.Problems = append(a.Problems, problem) })
 	if err != nil {
 		return a.Report, err
