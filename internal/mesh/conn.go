@@ -69,7 +69,7 @@ func roomFor(sends []links.Send) (size int) {
 		case *wire.Stream:
 			size += len(m.Blocks) + m.Bytes + m.Bytes/64 + len(wire.Key{})*(len(m.Keys)+len(m.Before)+len(m.Listed)) + 2048
 		case *wire.Supply:
-			size += len(m.Blocks) + 16
+			size += wire.MaxSupply / 4
 		}
 	}
 	return size

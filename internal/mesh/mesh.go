@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,9 @@ import (
 	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/packing"
 	"tallowreach.example/echomem/internal/mesh/protocol"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -91,6 +94,7 @@ type Mesh struct {
 	sockets   sockets
 	clock     clock
 	vitals    *health.Monitor
+	packer    *packing.Packer
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -134,13 +138,14 @@ func Start(c Config) (*Mesh, error) {
 	m.store, m.collector, m.registry, m.self, m.draining = c.Store, c.Collector, c.Registry, c.Self, semaphore.NewWeighted(1)
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.dialer, m.sockets.log, m.clock.start = newDialer(m.ctx, listener.Addr().(*net.TCPAddr).IP), c.Log, time.Now()
+	m.packer = packing.NewPacker(func() int { return runtime.GOMAXPROCS(0) })
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	m.machine = protocol.New(m.clock.advance(), protocol.Config{
 		Name: c.Self.Name(), Enrolment: c.Self.Enrolment(), Store: c.Store, Registry: c.Registry, Collector: c.Collector, Context: m.ctx, State: state, Save: files.save,
 		Join:        func() error { return c.Registry.Join(c.Self) },
 		Arrivals:    m.arrivals,
-		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
+		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Packer: m.packer, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
 		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Ended: files.holders.Places, Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})
 	if files.Drained.Load() {
@@ -202,11 +207,14 @@ func (m *Mesh) takeLeftOut() {
 	}
 }
 
+// Pack returns frames of the first of some claims that are about to be published, as many as the node has time for.
+func (m *Mesh) Pack(blocks []claim.Block) []pack.Frame { return m.packer.Pack(blocks) }
+
 // Confirm sends accepted or pending claims on their way, and reports how well each is kept, with all its ancestors if it is
 // accepted. Its two disks are on different hosts and in different zones if the roster has those, and peers are asked afresh.
 // Confirm keeps asking until all are confirmed, ctx ends or no other zone answers, and the rest count in OneCopy.
 // The blocks of the accepted ones, if given, need not be read back. It calls meanwhile, unless that is nil, between asking and waiting.
-func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []copies.Safety {
+func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []pack.Frame, meanwhile func()) []copies.Safety {
 	r, _ := m.await(ctx, meanwhile, func(now time.Duration, done func()) *copies.Request {
 		return m.machine.Confirm(now, append([]claim.ID(nil), ids...), blocks, done)
 	})

@@ -14,6 +14,8 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -23,9 +25,11 @@ type fullPeer struct{ room chan struct{} }
 
 func (fullPeer) Acknowledge([]claim.ID) {}
 
-func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []copies.Safety {
+func (fullPeer) Pack([]claim.Block) []pack.Frame { return nil }
+
+func (m fullPeer) Confirm(_ context.Context, ids []claim.ID, accepted []pack.Frame, meanwhile func()) []copies.Safety {
 	meanwhile()
-	if len(accepted) < len(ids) {
+	if wire.CountBlocks(accepted) < len(ids) {
 		<-m.room
 	}
 	return slices.Repeat([]copies.Safety{copies.Safe}, len(ids))
@@ -100,9 +104,11 @@ type latePeer struct {
 
 func (latePeer) Acknowledge([]claim.ID) {}
 
-func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []claim.Block, meanwhile func()) []copies.Safety {
+func (latePeer) Pack([]claim.Block) []pack.Frame { return nil }
+
+func (m latePeer) Confirm(_ context.Context, ids []claim.ID, accepted []pack.Frame, meanwhile func()) []copies.Safety {
 	meanwhile()
-	if m.unasked.Add(int32(len(accepted)-len(ids))) == 0 {
+	if m.unasked.Add(int32(wire.CountBlocks(accepted)-len(ids))) == 0 {
 		m.answer()
 	}
 	<-m.Done()

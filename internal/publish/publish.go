@@ -14,6 +14,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -26,12 +27,14 @@ const MostKept = 8 << 10
 
 // Mesh gets second copies. *mesh.Mesh is one.
 type Mesh interface {
+	// Pack returns frames of the first of some blocks, or of none.
+	Pack([]claim.Block) []pack.Frame
 	// Acknowledge is given every claim that a caller is to be told is accepted, before it is told.
 	Acknowledge(ids []claim.ID)
 	// Confirm reports, for each accepted or pending id, how well it is kept once this node has flushed it.
 	// Every claim that a caller is promised must go through it, even if ctx has ended.
 	// The blocks of the accepted ones, if given, need not be read back. It calls meanwhile between asking and waiting.
-	Confirm(ctx context.Context, ids []claim.ID, blocks []claim.Block, meanwhile func()) []copies.Safety
+	Confirm(ctx context.Context, ids []claim.ID, blocks []pack.Frame, meanwhile func()) []copies.Safety
 }
 
 // Config is what a Publisher is made from.
@@ -107,6 +110,7 @@ type Outcome struct {
 	Missing []claim.ID
 
 	block     claim.Block
+	frame     *pack.Frame     // that it was packed into, if any
 	finding   claim.FindingID // in which it makes or withdraws a statement, if that is known
 	kind      claim.Kind
 	single    bool
@@ -187,7 +191,8 @@ func (p *Publisher) ingest(r *Request, group []*Outcome) ([]*Outcome, error) {
 	if len(sealed) == 0 {
 		return nil, nil
 	}
-	results, err := p.Store.Ingest(blocks, store.IngestOptions{SignedHere: true, IDs: ids, RefuseMissing: r.RefuseMissing, Horizon: p.Reach})
+	frames := p.pack(sealed, blocks)
+	results, err := p.Store.Ingest(blocks, store.IngestOptions{Frames: frames, SignedHere: true, IDs: ids, RefuseMissing: r.RefuseMissing, Horizon: p.Reach})
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +202,7 @@ func (p *Publisher) ingest(r *Request, group []*Outcome) ([]*Outcome, error) {
 			taken = append(taken, o)
 			continue
 		}
-		o.block = claim.Block{} // a batch's reply may take long
+		o.block, o.frame = claim.Block{}, nil // a batch's reply may take long
 		if r.Batch && o.finding != (claim.FindingID{}) && !o.unfounded {
 			p.noteLoss(o.ID.Clock())
 		}
@@ -247,14 +252,14 @@ func (p *Publisher) flush(ctx context.Context, taken []*Outcome, asked func()) (
 	if len(taken) == 0 {
 		return nil
 	}
-	ids, accepted := make([]claim.ID, len(taken)), make([]claim.Block, 0, len(taken))
+	ids, accepted := make([]claim.ID, len(taken)), framesOfAccepted(taken)
 	acknowledged := make([]claim.ID, 0, len(taken))
 	for i, o := range taken {
 		ids[i] = o.ID
 		if !o.Pending {
-			accepted, acknowledged = append(accepted, o.block), append(acknowledged, o.ID)
+			acknowledged = append(acknowledged, o.ID)
 		}
-		o.block = claim.Block{} // a batch's reply may take long
+		o.block, o.frame = claim.Block{}, nil // a batch's reply may take long
 	}
 	p.Mesh.Acknowledge(acknowledged)
 	ctx, cancel := context.WithTimeout(ctx, ConfirmDeadline)

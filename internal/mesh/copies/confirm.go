@@ -7,6 +7,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -41,13 +42,25 @@ func (q *question) about(r *Request) bool {
 	return slices.ContainsFunc(q.parts, func(p part) bool { return p.request == r })
 }
 
+// unsent is blocks that wait for a Confirm, and the bytes that they take plain.
+type unsent struct {
+	frames []pack.Frame
+	bytes  int
+}
+
+// fill returns a Fill of the blocks, for the next message on l.
+func (u unsent) fill(l *links.Link) wire.Fill {
+	held := l.PeerHolds()
+	return func(frame []byte) ([]byte, error) { return held.Append(frame, u.frames) }
+}
+
 // give has a request's blocks go with the next Confirm to p, if they fit. It reports whether p has been given them.
 func (p *peer) give(r *Request) bool {
-	if len(r.blocks) > 0 && !slices.Contains(r.given, p) && len(p.unsent)+len(r.blocks) <= maxBytes {
-		if len(p.unsent) == 0 || r.cut.Before(p.cut) {
+	if len(r.blocks) > 0 && !slices.Contains(r.given, p) && p.unsent.bytes+r.bytes <= maxBytes {
+		if p.unsent.bytes == 0 || r.cut.Before(p.cut) {
 			p.cut = r.cut
 		}
-		p.unsent, r.given = append(p.unsent, r.blocks...), append(r.given, p)
+		p.unsent, r.given = unsent{append(p.unsent.frames, r.blocks...), p.unsent.bytes + r.bytes}, append(r.given, p)
 	}
 	return slices.Contains(r.given, p)
 }
@@ -70,9 +83,9 @@ func (c *Copies) mostAsked(p *peer) int {
 func (c *Copies) askWaiting(p *peer) {
 	p.waiting = slices.DeleteFunc(p.waiting, func(r *Request) bool { return r.over })
 	if len(p.waiting) == 0 || len(p.asked) >= c.mostAsked(p) || p.reading || c.justAsked(p) {
-		if len(p.unsent) > 0 && p.link.Open() && !p.reading && !p.link.Writing() {
-			c.links.Send(p.link, &wire.Confirm{Unasked: true, Cut: p.cut, Blocks: p.unsent}, nil)
-			p.unsent = nil
+		if p.unsent.bytes > 0 && p.link.Open() && !p.reading && !p.link.Writing() {
+			c.links.Send(p.link, &wire.Confirm{Unasked: true, Cut: p.cut}, p.unsent.fill(p.link))
+			p.unsent = unsent{}
 		}
 		return
 	}
@@ -99,7 +112,7 @@ func (c *Copies) askWaiting(p *peer) {
 		read = len(indexes) > 0 && (r.lacking || !r.handover && !p.give(r)) || read
 		q.withBlocks = q.withBlocks || read || !r.handover
 	}
-	if len(p.unsent) > 0 {
+	if p.unsent.bytes > 0 {
 		confirm.Cut = p.cut
 	}
 	p.waiting = slices.Delete(p.waiting, 0, len(q.parts))
@@ -113,8 +126,8 @@ func (c *Copies) askWaiting(p *peer) {
 // send asks a question, behind all the blocks that p has been given.
 func (c *Copies) send(p *peer, q *question, confirm *wire.Confirm) {
 	q.at, p.askedAt, p.asked = c.links.Now(), c.links.Now(), append(p.asked, q)
-	confirm.Blocks, p.unsent = p.unsent, nil
-	c.links.Send(p.link, confirm, nil)
+	c.links.Send(p.link, confirm, p.unsent.fill(p.link))
+	p.unsent = unsent{}
 }
 
 func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, parents []claim.ID, most int) {
@@ -122,13 +135,13 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 	var blocks []claim.Block
 	var err error
 	q.at, p.askedAt, p.asked, p.reading = c.links.Now(), c.links.Now(), append(p.asked, q), true
-	unsent := p.unsent
-	p.unsent = nil
+	given := p.unsent
+	p.unsent = unsent{}
 	c.links.Work(func() {
 		ids := slices.Concat(parents, confirm.IDs)
 		slices.SortFunc(ids, claim.ID.Compare)
 		if here, err = c.store.Held(confirm.IDs); err == nil {
-			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), max(1, min(most, maxBytes-len(unsent))))
+			blocks, _, err = c.store.AnyBlocks(slices.Compact(ids), max(1, min(most, maxBytes-given.bytes)))
 		}
 	}, func() {
 		p.reading = false
@@ -140,7 +153,8 @@ func (c *Copies) sendWithBlocks(p *peer, q *question, confirm *wire.Confirm, par
 			part.request.noteHere(part.indexes, here, c.host.Own().Horizon)
 			here = here[len(part.indexes):]
 		}
-		c.links.Send(p.link, confirm, func(frame []byte) ([]byte, error) { return wire.Pack(append(frame, unsent...), blocks), nil })
+		given.frames = append(given.frames, pack.Frame{Blocks: blocks})
+		c.links.Send(p.link, confirm, given.fill(p.link))
 	})
 }
 

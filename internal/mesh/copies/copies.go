@@ -16,6 +16,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -68,7 +69,8 @@ type Request struct {
 	first  []*identity.Node
 	firsts int
 	// blocks has the claims of a publish if all were accepted at cut, and given the peers that have been sent those.
-	blocks wire.Blocks
+	blocks []pack.Frame
+	bytes  int // that they take plain
 	cut    retention.Cut
 	given  []*peer
 	// open lists the indexes of the ids that are still to be asked about.
@@ -164,7 +166,7 @@ func (c *Copies) Lone() uint64 {
 // Confirm starts asking for a second copy of accepted or pending claims, and calls done once all have one.
 // The blocks, if given, are those of the ids that are accepted. The rest are read from the store.
 // Records precede everything on a link, so with no ids it confirms that a peer holds this node's records.
-func (c *Copies) Confirm(ids []claim.ID, blocks []claim.Block, done func()) *Request {
+func (c *Copies) Confirm(ids []claim.ID, blocks []pack.Frame, done func()) *Request {
 	r := &Request{done: done, cut: c.host.Own(), began: c.links.Now()}
 	r.begin(ids, c.host.Head())
 	c.requests = append(c.requests, r)
@@ -185,13 +187,15 @@ func (c *Copies) Confirm(ids []claim.ID, blocks []claim.Block, done func()) *Req
 }
 
 // offer gives the blocks of a publish to every keeper.
-func (c *Copies) offer(r *Request, blocks []claim.Block) {
-	size := 0
-	for i := range blocks {
-		size += blocks[i].Size()
+func (c *Copies) offer(r *Request, frames []pack.Frame) {
+	claims := wire.CountBlocks(frames)
+	for _, f := range frames {
+		for i := range f.Blocks {
+			r.bytes += f.Blocks[i].Size() + binary.MaxVarintLen16
+		}
 	}
-	if size < maxBytes {
-		r.blocks = wire.Pack(make([]byte, 0, size+binary.MaxVarintLen32*len(blocks)), blocks)
+	if r.bytes <= maxBytes {
+		r.blocks = frames
 	}
 	sent, keepers := 0, c.host.Keepers()
 	for _, p := range c.peers {
@@ -199,10 +203,10 @@ func (c *Copies) offer(r *Request, blocks []claim.Block) {
 			sent++
 		}
 	}
-	if len(blocks) < len(r.ids) {
+	if claims < len(r.ids) {
 		r.blocks, r.given = nil, nil
 	}
-	if len(blocks) > 0 && sent < max(1, len(keepers)) {
+	if claims > 0 && sent < max(1, len(keepers)) {
 		c.host.Hurry()
 	}
 }

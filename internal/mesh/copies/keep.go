@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -28,11 +29,14 @@ const (
 
 // A deposit is one Confirm at the node that received it.
 type deposit struct {
-	link   *links.Link
-	msg    *wire.Confirm
-	blocks []claim.Block
-	admit  func(clock uint64) bool
-	answer wire.Confirmed
+	link     *links.Link
+	msg      *wire.Confirm
+	contents wire.Contents
+	// Its blocks are unpacked in the job that stores them, unless they are bad.
+	unpacked *wire.Unpacked
+	bad      error
+	admit    func(clock uint64) bool
+	answer   wire.Confirmed
 }
 
 // Keeper holds second copies for other nodes. It stores what they send in groups, and flushes one group while it
@@ -83,18 +87,18 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 		msg.Blocks = nil
 	}
 	msg.Blocks = slices.Clone(msg.Blocks) // the frame's buffer is the reader's
-	blocks, err := msg.Blocks.Unpack(nil)
+	contents, err := msg.Blocks.Measure(l.Holds())
 	if err != nil || len(msg.IDs) > maxIDs || k.unanswered[l] > maxAskedFar {
 		return false
 	}
-	if msg.Unasked && len(blocks) == 0 {
+	if msg.Unasked && contents.Claims == 0 {
 		return true
 	}
 	now := k.links.Now()
 	l.Need(msg.Through)
-	d := &deposit{link: l, msg: msg, blocks: blocks, admit: k.admit(msg.Cut), answer: wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through}}
-	k.queued, k.queuedBytes = append(k.queued, d), k.queuedBytes+len(msg.Blocks)
-	k.meter.Add(k.links.Awake(), len(msg.Blocks))
+	d := &deposit{link: l, msg: msg, contents: contents, admit: k.admit(msg.Cut), answer: wire.Confirmed{Level: l.Level() || l.Pulled() >= msg.Through}}
+	k.queued, k.queuedBytes = append(k.queued, d), k.queuedBytes+contents.Bytes
+	k.meter.Add(k.links.Awake(), contents.Bytes)
 	k.asked = k.asked || !msg.Unasked
 	if now > k.countedAt+crowdTime {
 		k.crowded, k.countedAt = len(k.senders) >= crowd && now < k.countedAt+2*crowdTime, now
@@ -155,12 +159,17 @@ func (k *Keeper) storeGroup() {
 		k.storing = nil
 		k.meter.Done(k.links.Awake())
 		for _, d := range group {
-			own := results[:min(len(results), len(d.blocks))]
+			if d.bad != nil {
+				k.links.Shun(d.link, d.bad)
+				continue
+			}
+			own := results[:min(len(results), d.contents.Claims)]
 			results = results[len(own):]
 			if !k.links.Ingested(d.link, own, failure) {
 				continue
 			}
 			k.forwardPending(d, own)
+			d.unpacked.Release()
 			if d.msg.Unasked {
 				continue
 			}
@@ -170,7 +179,7 @@ func (k *Keeper) storeGroup() {
 			if d.link.Peer().Ephemeral {
 				k.answerFor(d)
 			}
-			d.msg, d.blocks, k.stored = nil, nil, append(k.stored, d)
+			d.msg, d.unpacked, k.stored = nil, nil, append(k.stored, d)
 		}
 	})
 }
@@ -189,7 +198,7 @@ func (k *Keeper) forwardPending(d *deposit, results []store.Result) {
 	var blocks []claim.Block
 	for i := range results {
 		if results[i].Status == store.Pending {
-			ids, blocks = append(ids, results[i].ID), append(blocks, d.blocks[i])
+			ids, blocks = append(ids, results[i].ID), append(blocks, d.unpacked.Blocks[i])
 		}
 	}
 	if ids != nil {
@@ -200,18 +209,23 @@ func (k *Keeper) forwardPending(d *deposit, results []store.Result) {
 // ingest stores a group's blocks, and then fills in how each claim that was asked about is held.
 func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 	var blocks []claim.Block
+	var frames []pack.Frame
 	var asked, adopted []claim.ID
 	for i, d := range group {
-		blocks, asked = append(blocks, d.blocks...), append(asked, d.msg.IDs...)
+		d.unpacked, d.bad = d.msg.Blocks.Open(d.contents)
+		if d.bad == nil {
+			blocks, frames = append(blocks, d.unpacked.Blocks...), append(frames, d.unpacked.Frames...)
+		}
+		asked = append(asked, d.msg.IDs...)
 		if d.msg.Adopt {
 			adopted = append(adopted, d.msg.IDs...)
 		}
 		if len(blocks) > 0 && (i+1 == len(group) || group[i+1].msg.Cut != d.msg.Cut) {
-			more, err := k.links.Store.Ingest(blocks, store.IngestOptions{Source: spread.Kept, Admit: d.admit})
+			more, err := k.links.Store.Ingest(blocks, store.IngestOptions{Source: spread.Kept, Admit: d.admit, Frames: frames})
 			if err != nil {
 				return nil, err
 			}
-			results, blocks = append(results, more...), nil
+			results, blocks, frames = append(results, more...), nil, nil
 		}
 	}
 	if len(adopted) > 0 {

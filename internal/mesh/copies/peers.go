@@ -39,7 +39,7 @@ type peer struct {
 	// spans is set if it is the link that is kept to its zone.
 	spans bool
 	// unsent is the blocks for the next Confirm, which were held at cut, and waiting the requests. reading is set while a job reads more blocks.
-	unsent  wire.Blocks
+	unsent  unsent
 	cut     retention.Cut
 	waiting []*Request
 	reading bool

@@ -46,6 +46,9 @@ type Link struct {
 	// pulled, and the link has brought all but some that is before need.
 	pulled, need, reached uint64
 
+	offers offers
+	slots  slots
+
 	unpacked []claim.Block // reused for each frame
 }
 

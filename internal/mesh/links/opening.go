@@ -61,6 +61,12 @@ func (t *Table) Receive(l *Link, message wire.Message) bool {
 		return l.hello != nil && !l.summarised && !l.open && t.onSummary(l, msg)
 	case *wire.Records:
 		return (l.summarised || l.open) && len(msg.Records) <= recordsPerFrame && t.onRecords(l, msg)
+	case *wire.Offer:
+		return l.open && t.onOffer(l, msg)
+	case *wire.Offered:
+		return t.onOffered(l, msg)
+	case *wire.Piece:
+		return t.onPiece(l, msg)
 	case *wire.Ranks:
 		l.keys, l.orderFor = msg.Keys, nil
 		return l.open

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -36,6 +37,9 @@ type Registry interface {
 // Store takes the blocks that links bring.
 type Store interface {
 	Ingest([]claim.Block, store.IngestOptions) ([]store.Result, error)
+	Head() uint64
+	// Dictionary returns the one with an id, or nil. It may read the disk.
+	Dictionary(pack.DictionaryID) *pack.Dictionary
 }
 
 // Host is what the links need of the rest of the protocol.
@@ -73,6 +77,7 @@ type Table struct {
 	shunned   map[string]time.Duration
 	strangers map[string]Stranger
 	records   records
+	fetches   fetches
 
 	out Output
 	// wake is the Wake of the last Output.
@@ -86,6 +91,7 @@ func New(now time.Duration, c Config) *Table {
 	return &Table{
 		Config: c, process: c.Rand.Uint64()<<2 | 2, roster: roster.New(c.Registry.View(), c.Enrolment),
 		shunned: map[string]time.Duration{}, strangers: map[string]Stranger{}, now: now, wake: now,
+		fetches: fetches{paidAt: map[string]uint64{}},
 	}
 }
 
@@ -241,6 +247,7 @@ func (t *Table) Shuns(peer *identity.Node) bool {
 // Advance drops the links that take too long to open, and sends new records on the rest.
 func (t *Table) Advance() {
 	t.addReleases()
+	t.fetchDictionaries()
 	for _, l := range t.links {
 		if l.connected && !l.open && t.Silent(l, MaxSilence) {
 			t.Drop(l, "it did not open")

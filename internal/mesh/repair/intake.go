@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -46,6 +47,7 @@ type arrival struct {
 	releases []func()
 	bytes    int
 	blocks   []claim.Block
+	packed   []pack.Frame
 	// results are there once ingested is set.
 	ingested bool
 	results  []store.Result
@@ -56,7 +58,8 @@ var arrivals = sync.Pool{New: func() any { return new(arrival) }}
 func (a *arrival) recycle() {
 	clear(a.releases)
 	clear(a.blocks)
-	*a = arrival{releases: a.releases[:0], blocks: a.blocks[:0]}
+	clear(a.packed)
+	*a = arrival{releases: a.releases[:0], blocks: a.blocks[:0], packed: a.packed[:0]}
 	arrivals.Put(a)
 }
 
@@ -83,7 +86,8 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 		p.supplied++
 	}
 	var err error
-	r.links.WorkFor(s.link, func() { err = a.hold(msg) }, func() {
+	held := s.link.Holds()
+	r.links.WorkFor(s.link, func() { err = a.hold(msg, held) }, func() {
 		p.frames++
 		if err != nil {
 			r.links.Shun(s.link, err)
@@ -95,7 +99,7 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 }
 
 // hold gives a the blocks of a Supply, in memory that outlasts the link's next frame.
-func (a *arrival) hold(msg *wire.Supply) (err error) {
+func (a *arrival) hold(msg *wire.Supply, held wire.Dictionaries) (err error) {
 	blocks, release := msg.Blocks, func() {}
 	if msg.Compressed {
 		room := frames.Get().(*[]byte)
@@ -106,9 +110,22 @@ func (a *arrival) hold(msg *wire.Supply) (err error) {
 	} else if msg.Keep != nil {
 		release = msg.Keep()
 	}
-	a.releases, a.bytes = append(a.releases, release), len(blocks)
-	a.blocks, err = blocks.Unpack(a.blocks)
-	return err
+	contents, err := blocks.Measure(held)
+	if err != nil {
+		return err
+	} else if contents.Bytes > wire.MaxSupply {
+		return errors.New("its blocks unpack to more than a Supply may have")
+	}
+	unpacked, err := blocks.Open(contents)
+	if err != nil {
+		return err
+	}
+	a.releases = append(a.releases, func() {
+		unpacked.Release()
+		release()
+	})
+	a.bytes, a.blocks, a.packed = contents.Bytes, append(a.blocks, unpacked.Blocks...), append(a.packed, unpacked.Frames...)
+	return nil
 }
 
 // absorb adds the next arrival to a, if there is room.
@@ -118,6 +135,7 @@ func (a *arrival) absorb(next *arrival) bool {
 	}
 	a.last, a.bytes = next.last, a.bytes+next.bytes
 	a.releases, a.blocks = append(a.releases, next.releases...), append(a.blocks, next.blocks...)
+	a.packed = append(a.packed, next.packed...)
 	next.recycle()
 	return true
 }
@@ -135,6 +153,7 @@ func (r *Repair) ingest(s *session) {
 			options.Source = spread.Fetched
 		}
 		a := p.arrived[p.submitted]
+		options.Frames = a.packed
 		wait := r.store.Submit(a.blocks, options)
 		var err error
 		r.links.Work(func() {

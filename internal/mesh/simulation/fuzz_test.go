@@ -14,6 +14,7 @@ func FuzzMisbehavingPeer(f *testing.F) {
 		&wire.Hello{}, &wire.Summary{}, &wire.Records{Last: true}, &wire.Ranks{Keys: []uint64{3, 1}}, &wire.Join{},
 		&wire.Stream{Gap: 1 << 63}, &wire.Stream{Heartbeat: &wire.Heartbeat{Echo: 1 << 59, Next: 1 << 59, Lab: time.Hour, Ages: []byte{1, 1, 1, 1, 1}}},
 		&wire.Confirm{Through: 1 << 63}, &wire.Confirmed{}, &wire.Compare{}, &wire.Compared{Heartbeat: &wire.Heartbeat{Ready: true}}, &wire.Fetch{}, &wire.Supply{},
+		&wire.Offer{Lab: true}, &wire.Offered{Number: 1}, &wire.Piece{Number: 1, Last: true, Bytes: []byte{1}},
 		&wire.Get{}, &wire.Got{}, &wire.Stream{Heartbeat: &wire.Heartbeat{Receipts: &wire.Receipts{New: []wire.Receipt{{Age: 1 << 59}}, Ages: []byte{1, 1, 1, 1, 1}}}},
 	} {
 		frame, _ := wire.Append(nil, m, nil)

@@ -217,17 +217,24 @@ func (w *world) decode(frame []byte) wire.Message {
 	return message
 }
 
+func countBlocks(b wire.Blocks) int {
+	contents, err := b.Measure(nil)
+	if errors.Is(err, wire.ErrNoDictionary) {
+		contents, _ = b.Measure(dictionaries())
+	}
+	return contents.Claims
+}
+
 func blocksIn(message wire.Message) int {
-	const packedBytes = 1 + 4 + 64
 	switch m := message.(type) {
 	case *wire.Stream:
-		return len(m.Blocks) / packedBytes
+		return countBlocks(m.Blocks)
 	case *wire.Confirm:
-		return len(m.Blocks) / packedBytes
+		return countBlocks(m.Blocks)
 	case *wire.Supply:
-		return len(m.Blocks) / packedBytes
+		return countBlocks(m.Blocks)
 	case *wire.Got:
-		return len(m.Blocks) / packedBytes
+		return countBlocks(m.Blocks)
 	}
 	return 0
 }

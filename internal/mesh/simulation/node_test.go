@@ -13,6 +13,7 @@ import (
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/packing"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
@@ -53,7 +54,10 @@ type node struct {
 	lies   bool
 
 	// machine is nil while the node is stopped.
-	machine  *protocol.Machine
+	machine *protocol.Machine
+	// process is that of its last Hello.
+	process  uint64
+	packer   *packing.Packer
 	ends     map[links.ID]*end
 	wake     time.Duration
 	paused   bool
@@ -100,7 +104,7 @@ func (n *node) status() protocol.Status { return n.machine.Status() }
 func (n *node) start() { n.startAssuming(false) }
 
 func (n *node) startAssuming(ready bool) {
-	log := slog.New(slog.DiscardHandler)
+	log := slog.New(slog.NewTextHandler(&n.w.shunned, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	if n.rank == *logFlag {
 		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -114,9 +118,10 @@ func (n *node) startAssuming(ready bool) {
 	}
 	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now - n.gained()
 	n.state.Lone = min(n.state.Lone, n.store.Head()) + uint64(len(n.store.pool))
+	n.packer = packing.NewPacker(func() int { return 1 })
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
-		Collector: &collector{node: n}, Context: context.Background(),
+		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer,
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
@@ -143,6 +148,7 @@ func (n *node) kill() {
 	s := n.store
 	n.store = newStore(n, s.log[:s.flushed+n.w.rand.IntN(len(s.log)-s.flushed+1)])
 	n.store.cut, n.store.adopted = s.cut, s.adopted
+	n.store.frames, n.store.dictionaries = s.frames, s.dictionaries
 	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
 		n.store.hold(c, 0)
 	}
@@ -239,6 +245,9 @@ func (n *node) carryOut(out links.Output) (told bool) {
 		n.w.dial(n, d)
 	}
 	for _, s := range out.Sends {
+		if hello, is := s.Message.(*wire.Hello); is {
+			n.process = hello.Process
+		}
 		frame, err := wire.Append(nil, s.Message, s.Fill)
 		n.w.must(err)
 		if n.tamper != nil {

@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/reconcile"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -28,7 +29,10 @@ type memStore struct {
 	pool    map[int32]uint64
 	waiters map[int32][]int32
 	full    bool
-	// reads counts the calls of ReadLog.
+	// frames has the claims that are stored packed, and dictionaries those that the store holds.
+	frames       map[int32]pack.Frame
+	dictionaries wire.Dictionaries
+	// reads counts the calls of ReadFrames.
 	reads int
 	// syncs counts those of Sync.
 	syncs int
@@ -46,7 +50,7 @@ type memStore struct {
 }
 
 func newStore(n *node, log []int32) *memStore {
-	s := &memStore{node: n, ids: reconcile.NewMemory(), pool: map[int32]uint64{}, waiters: map[int32][]int32{}, adopted: map[int32]bool{}}
+	s := &memStore{node: n, ids: reconcile.NewMemory(), pool: map[int32]uint64{}, waiters: map[int32][]int32{}, adopted: map[int32]bool{}, frames: map[int32]pack.Frame{}}
 	for _, c := range log {
 		s.append(c)
 	}
@@ -118,6 +122,7 @@ func (s *memStore) hold(c int32, source uint64) {
 func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.Result, error) {
 	results, seen := make([]store.Result, len(blocks)), len(s.runs)
 	s.ingested += len(blocks)
+	codes := pack.CodesOf(o.Frames, blocks)
 	for i, b := range blocks {
 		c := int32(binary.BigEndian.Uint32(b.Payload))
 		r := store.Result{ID: s.claim(c).id}
@@ -142,6 +147,9 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 		default:
 			r.Status, r.Seq = store.Accepted, s.Head()
 			s.accept(c, o.Source, seen)
+			if codes != nil {
+				s.keepPacked(c, codes[i])
+			}
 		}
 		results[i] = r
 	}
@@ -174,16 +182,6 @@ func (s *memStore) RecentIDs(dst []claim.ID, from, to uint64) []claim.ID {
 }
 
 func (*memStore) Verify([]claim.Block) *store.Checked { return nil }
-
-func (s *memStore) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
-	s.reads++
-	for _, c := range s.log[from:to] {
-		if c != dropped {
-			dst = wire.Pack(dst, []claim.Block{s.claim(c).block})
-		}
-	}
-	return dst, nil
-}
 
 func (s *memStore) Held(ids []claim.ID) ([]store.Status, error) {
 	held := make([]store.Status, len(ids))
@@ -253,13 +251,21 @@ func (s *memStore) Locate(prefixes []wire.Prefix, _ int) (positions []uint64, er
 	return positions, nil
 }
 
-func (s *memStore) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
+func (s *memStore) ReadFrames(positions []uint64, maxBytes int) (frames []pack.Frame, n int, err error) {
 	positions = positions[:min(len(positions), maxBytes/usualBlockBytes)]
 	for _, at := range positions {
-		dst, _ = s.ReadLog(dst, at, at+1)
+		c := s.log[at]
+		if frame, packed := s.frames[c]; packed {
+			frames = append(frames, frame)
+		} else if c != dropped {
+			frames = append(frames, pack.Frame{Blocks: []claim.Block{s.claim(c).block}})
+		}
 	}
-	s.served += len(positions)
-	return dst, len(positions), nil
+	s.reads++
+	if maxBytes <= wire.MaxSupply { // a wave may be larger
+		s.served += len(positions)
+	}
+	return frames, len(positions), nil
 }
 
 func (*memStore) Depth() int { return 1 }

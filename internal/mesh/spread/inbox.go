@@ -16,8 +16,9 @@ const inboxBytes = 16 << 20
 
 // arrival is a frame on its way to the store.
 type arrival struct {
-	from  *stream
-	frame *wire.Stream
+	from     *stream
+	frame    *wire.Stream
+	contents wire.Contents
 	// It came at a moment. If it is the second tree's and names claims, that was span after the last that did.
 	at, span time.Duration
 	release  func()
@@ -33,23 +34,20 @@ type arrival struct {
 	bytes   int
 	// queuedAt is when it joined the inbox.
 	queuedAt time.Duration
-	// blocks is set if they have been verified.
-	blocks  []claim.Block
-	options store.IngestOptions
+	// unpacked is set if the blocks have been verified.
+	unpacked *wire.Unpacked
+	options  store.IngestOptions
 	// The store has given results, unless the blocks were bad or it met a failure.
-	results []store.Result
-	// short is set if there were fewer blocks than keys.
-	short        bool
+	results      []store.Result
 	bad, failure error
 }
 
 // inbox is the frames of all links that wait for the store, in order. So no link's reader waits for the store, and the
 // node can tell how far behind it is.
 type inbox struct {
-	waiting  []*arrival
-	queue    flow.Queue
-	storing  bool
-	unpacked []claim.Block
+	waiting []*arrival
+	queue   flow.Queue
+	storing bool
 	// stuckUntil is when the last long wait is forgotten.
 	stuckUntil time.Duration
 }
@@ -78,7 +76,7 @@ func (s *Spread) enqueue(a *arrival) bool {
 	in, frame := &s.inbox, a.frame
 	s.seen.prefetch(frame.Keys)
 	a.entries, a.fresh = s.seen.findAll(make([]*entry, 0, len(frame.Keys)), frame.Keys), make([]bool, len(frame.Keys))
-	room, fresh := in.queue.Bytes()+len(frame.Blocks) <= inboxBytes, 0
+	room, fresh := in.queue.Bytes()+a.contents.Bytes <= inboxBytes, 0
 	for i, e := range a.entries {
 		if !a.from.up {
 			e.up |= only(a.from.tree)
@@ -96,7 +94,7 @@ func (s *Spread) enqueue(a *arrival) bool {
 		a.release()
 	} else {
 		a.queuedAt = s.links.Now()
-		a.bytes = 1 + len(frame.Blocks)*(1+fresh)/(1+len(a.entries))
+		a.bytes = 1 + a.contents.Bytes*(1+fresh)/(1+len(a.entries))
 		in.waiting = append(in.waiting, a)
 		in.queue.Add(s.links.Awake(), a.bytes)
 	}
@@ -138,18 +136,23 @@ func (s *Spread) keepStoring() {
 
 // ingest runs in a job. Keys that do not match the blocks in number are ignored: the sender has dropped some since it named them.
 func (s *Spread) ingest(a *arrival) {
-	blocks := a.blocks
-	if blocks == nil {
-		if blocks, a.bad = a.frame.Blocks.Unpack(s.inbox.unpacked[:0]); a.bad != nil {
+	verified := a.unpacked != nil
+	if !verified {
+		a.unpacked, a.bad = a.frame.Blocks.Open(a.contents)
+		if a.bad != nil {
 			return
 		}
-		s.inbox.unpacked, a.short = blocks, len(blocks) < len(a.fresh)
-		defer clear(blocks)
-		i := -1
-		if len(blocks) == len(a.fresh) {
-			blocks = slices.DeleteFunc(blocks, func(claim.Block) bool { i++; return !a.fresh[i] })
-		}
 	}
+	defer a.unpacked.Release()
+	blocks := a.unpacked.Blocks
+	if !verified && len(blocks) == len(a.fresh) {
+		i := -1
+		blocks = slices.DeleteFunc(blocks, func(claim.Block) bool {
+			i++
+			return !a.fresh[i]
+		})
+	}
+	a.options.Frames = a.unpacked.Frames
 	a.results, a.failure = s.links.Store.Ingest(blocks, a.options)
 }
 
@@ -162,7 +165,7 @@ func (s *Spread) ingested(a *arrival) {
 		s.links.Ingested(l, a.results, a.failure)
 	}
 	a.release()
-	if a.short {
+	if a.contents.Claims < len(a.entries) {
 		s.host.Withholds(a.from.link)
 	}
 	if !slices.ContainsFunc(a.entries, (*entry).isQueued) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
@@ -57,7 +56,12 @@ func keep(frame *wire.Stream) (release func()) {
 
 func (s *Spread) onStream(st *stream, frame *wire.Stream) bool {
 	l := st.link
-	a := &arrival{from: st, frame: frame, at: s.links.Now(), release: keep(frame)}
+	contents, err := frame.Blocks.Measure(l.Holds())
+	if err != nil {
+		s.links.Shun(l, err)
+		return true
+	}
+	a := &arrival{from: st, frame: frame, contents: contents, at: s.links.Now(), release: keep(frame)}
 	a.options = store.IngestOptions{Source: l.Hello().Process, RefuseMissing: s.links.Conditions.Filling(), Admit: s.host.AdmitOn(l)}
 	if frame.Answers {
 		if st.asked == nil {
@@ -111,11 +115,13 @@ func weigh(frame *wire.Stream) int {
 func (s *Spread) verify(a *arrival) {
 	l := a.from.link
 	s.links.WorkForInMemory(l, func() {
-		if a.blocks, a.bad = a.frame.Blocks.Unpack(make([]claim.Block, 0, len(a.frame.Keys))); a.bad != nil {
+		a.unpacked, a.bad = a.frame.Blocks.Open(a.contents)
+		if a.bad != nil {
 			return
 		}
-		a.passes, a.short = len(a.blocks) == len(a.frame.Keys), len(a.blocks) < len(a.frame.Keys)
-		if a.options.Checked = s.store.Verify(a.blocks); a.options.Checked == nil {
+		a.passes = a.contents.Claims == len(a.frame.Keys)
+		a.options.Checked = s.store.Verify(a.unpacked.Blocks)
+		if a.options.Checked == nil {
 			return
 		}
 		for _, r := range a.options.Checked.Results() {

@@ -2,9 +2,9 @@ package spread
 
 import (
 	"slices"
-	"sync"
 	"time"
 
+	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -132,43 +132,37 @@ func (s *Spread) lead(w *wave) {
 	if beats {
 		w.beatAt = now
 	}
-	s.broadcast(func(st *stream) bool { return st.wave == w }, frame, w.goal == 0 && beats, s.readOnce(p, children))
+	s.broadcast(func(st *stream) bool { return st.wave == w }, frame, w.goal == 0 && beats, s.fill(p))
 	s.links.Due(max(now+1, s.nextWave(w)+lag))
 	if w.goal != 0 {
 		s.links.Due(now + 1)
 	}
 }
 
-// readOnce returns what makes a Fill for each of several frames with a parcel's blocks.
-func (s *Spread) readOnce(p parcel, frames int) func() wire.Fill {
-	if frames == 1 || len(p.spans) < 4 {
-		return func() wire.Fill { return s.fill(p) }
-	}
-	read := sync.OnceValues(func() ([]byte, error) { return s.fill(p)(make([]byte, 0, p.bytes+p.bytes/8)) })
-	return func() wire.Fill {
-		return func(frame []byte) ([]byte, error) {
-			blocks, err := read()
-			return append(frame, blocks...), err
-		}
-	}
-}
-
-// passOn sends a verified frame of a wave on down its tree.
+// passOn sends a verified frame of a wave on down its tree. Its blocks go as they came, unless a child lacks their dictionary.
 func (s *Spread) passOn(a *arrival) {
-	frame := wire.Stream{Blocks: a.frame.Blocks, Keys: a.frame.Keys, Before: a.frame.Before}
+	frame := wire.Stream{Keys: a.frame.Keys, Before: a.frame.Before, Bytes: len(a.frame.Blocks)}
 	isChild := func(st *stream) bool { return !st.up && st.tree == a.from.tree }
-	s.broadcast(isChild, frame, a.frame.Heartbeat != nil, func() wire.Fill {
-		release := keep(a.frame)
+	s.broadcast(isChild, frame, a.frame.Heartbeat != nil, func(l *links.Link) wire.Fill {
+		release, asTheyCame := keep(a.frame), l.PeerHolds().Has(a.contents.Needs...)
 		return func(frame []byte) ([]byte, error) {
-			release()
-			return frame, nil
+			defer release()
+			if asTheyCame {
+				return append(frame, a.frame.Blocks...), nil
+			}
+			plain, err := a.frame.Blocks.Open(a.contents)
+			if err != nil {
+				return frame, err
+			}
+			defer plain.Release()
+			return wire.Pack(frame, plain.Blocks), nil
 		}
 	})
 }
 
 // broadcast sends a frame to some children, and a heartbeat too if it ends a wave. A child that is far behind goes
 // without, and may ask.
-func (s *Spread) broadcast(to func(*stream) bool, frame wire.Stream, ends bool, fill func() wire.Fill) {
+func (s *Spread) broadcast(to func(*stream) bool, frame wire.Stream, ends bool, fill func(*links.Link) wire.Fill) {
 	for _, st := range s.streams {
 		if !to(st) {
 			continue
@@ -178,7 +172,7 @@ func (s *Spread) broadcast(to func(*stream) bool, frame wire.Stream, ends bool, 
 		} else if st.unwritten > 4*frameBytes {
 			continue
 		}
-		st.unwritten += max(len(frame.Blocks)+frame.Bytes, frameBytes/16)
+		st.unwritten += max(frame.Bytes, frameBytes/16)
 		if ends && !st.sending() {
 			s.begin(st)
 		}
@@ -186,6 +180,6 @@ func (s *Spread) broadcast(to func(*stream) bool, frame wire.Stream, ends bool, 
 		if st.sending() {
 			s.list(st, &own)
 		}
-		s.links.Send(st.link, &own, fill())
+		s.links.Send(st.link, &own, fill(st.link))
 	}
 }

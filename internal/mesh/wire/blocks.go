@@ -9,7 +9,7 @@ import (
 )
 
 // Blocks is blocks end to end, each as its Pack gives it. In a Stream, a Confirm or a Supply, some may instead be
-// packed: a zero byte, a length, and a frame of package pack.
+// packed: packedMark, a length, and a frame of package pack.
 // It ends its frame. Once decoded it still lies in the frame's buffer, which no other field does but keys.
 type Blocks []byte
 

@@ -23,8 +23,8 @@ var (
 	})
 )
 
-// Compress writes the blocks as one zstd frame, over what room holds.
-func (b Blocks) Compress(room []byte) Blocks { return encoder().EncodeAll(b, room[:0]) }
+// Compress appends the blocks to dst as one zstd frame. It serves the compress setting, in labs whose level allows no packing.
+func (b Blocks) Compress(dst []byte) Blocks { return encoder().EncodeAll(b, dst) }
 
 // Expand undoes Compress, over what room holds.
 func (b Blocks) Expand(room []byte) (Blocks, error) {

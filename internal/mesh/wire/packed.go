@@ -40,7 +40,7 @@ func (ds Dictionaries) Append(buf []byte, frames []pack.Frame) (_ []byte, err er
 	var room []byte
 	for _, f := range frames {
 		if f.Bytes != nil && ds.Has(f.Dictionary) {
-			buf = binary.AppendUvarint(append(buf, 0), uint64(len(f.Bytes)))
+			buf = binary.AppendUvarint(append(buf, packedMark...), uint64(len(f.Bytes)))
 			buf = append(buf, f.Bytes...)
 			continue
 		}
@@ -56,13 +56,27 @@ func (ds Dictionaries) Append(buf []byte, frames []pack.Frame) (_ []byte, err er
 	return buf, nil
 }
 
+// CountBlocks returns how many blocks some frames have, unpacked or not.
+func CountBlocks(frames []pack.Frame) (n int) {
+	for i := range frames {
+		n += max(len(frames[i].Blocks), pack.Count(frames[i].Bytes))
+	}
+	return n
+}
+
+// packedMark is a length that no plain block has: zero, in two bytes.
+const packedMark = "\x80\x00"
+
+func (b Blocks) beginsPacked() bool { return string(b[:min(len(b), len(packedMark))]) == packedMark }
+
 // cutFrame takes the packed frame with which b begins.
 func (b Blocks) cutFrame(ds Dictionaries) (frame []byte, d *pack.Dictionary, rest Blocks, err error) {
-	size, width := binary.Uvarint(b[1:])
-	if width <= 0 || size > uint64(len(b)-1-width) {
+	b = b[len(packedMark):]
+	size, width := binary.Uvarint(b)
+	if width <= 0 || size > uint64(len(b)-width) {
 		return nil, nil, nil, fmt.Errorf("%w: it ends inside packed blocks", ErrMalformed)
 	}
-	frame, rest = b[1+width:][:size:size], b[1+width:][size:]
+	frame, rest = b[width:][:size:size], b[width:][size:]
 	id, err := pack.DictionaryOf(frame)
 	if err != nil {
 		return nil, nil, nil, fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -86,7 +100,7 @@ type Contents struct {
 func (b Blocks) Measure(ds Dictionaries) (c Contents, err error) {
 	var spare [pack.MaxFrameBlocks]pack.Code
 	for len(b) > 0 {
-		if b[0] != 0 {
+		if !b.beginsPacked() {
 			_, rest, err := b.cutBlock()
 			if err != nil {
 				return c, err
@@ -132,7 +146,7 @@ func (b Blocks) Open(c Contents) (*Unpacked, error) {
 		u.room = slices.Grow(u.room, c.Bytes)
 	}
 	for len(b) > 0 {
-		if b[0] != 0 {
+		if !b.beginsPacked() {
 			block, rest, err := b.cutBlock()
 			if err != nil {
 				return nil, err

@@ -61,7 +61,7 @@ func FuzzPackedBlocks(f *testing.F) {
 	_, frames, ds := mixedFrames()
 	sound, _ := ds.Append(nil, frames)
 	f.Add(sound)
-	f.Add([]byte{0})
+	f.Add([]byte(packedMark))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		contents, err := Blocks(b).Measure(ds)
 		if err != nil {
