@@ -179,6 +179,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [One manifest](design/one-manifest.md)
 - [One pipeline for every way in](design/one-way-in.md)
 - [Packed claims: the codec and the log](design/packed-claims.md)
+- [Packed claims: the wire](design/packed-wire.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
 - [Search that ingest does not pay for](design/searching.md)
