@@ -29,13 +29,8 @@ func newExportCommand() *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}
-	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token is needed once any claim is withheld")
-	return withReadSession(cmd, func(s *session, args []string) (err error) {
-		if *dir != "" {
-			if err := s.asOperator(*dir); err != nil {
-				return err
-			}
-		}
+	asOperator := operatorFlag(cmd)
+	export := func(s *session, args []string) (err error) {
 		progress := terminal.NewProgress(s.notes, "blocks exported")
 		var exported backup.Exported
 		if args[0] == "-" {
@@ -47,9 +42,7 @@ func newExportCommand() *cobra.Command {
 			exported, err = backup.ExportFile(s.ctx, s.node, args[0], progress.Set, func(note string) { progress.Clear(); noteTo(cmd)(note) })
 		}
 		progress.Clear()
-		if client.StatusCode(err) == http.StatusForbidden && *dir == "" {
-			return fmt.Errorf("%w\n--dir names the folder that holds the node's operator.token", err)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		return s.answer(exported, exported.View, func() {
@@ -58,5 +51,25 @@ func newExportCommand() *cobra.Command {
 				s.print("Of the claims from before %s, it holds only those that the policy keeps.", timeText(*exported.Horizon))
 			}
 		})
+	}
+	return withReadSession(cmd, func(s *session, args []string) error {
+		return asOperator(s, func() error { return export(s, args) })
 	})
+}
+
+// operatorFlag adds --dir to a command that copies every claim. The result does that work with the folder's token.
+func operatorFlag(cmd *cobra.Command) func(s *session, work func() error) error {
+	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token is needed once any claim is withheld")
+	return func(s *session, work func() error) error {
+		if *dir != "" {
+			if err := s.asOperator(*dir); err != nil {
+				return err
+			}
+		}
+		err := work()
+		if client.StatusCode(err) == http.StatusForbidden && *dir == "" {
+			return fmt.Errorf("%w\n--dir names the folder that holds the node's operator.token", err)
+		}
+		return err
+	}
 }

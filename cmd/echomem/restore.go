@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,17 +15,24 @@ import (
 func init() { commands = append(commands, newRestoreCommand) }
 
 func newRestoreCommand() *cobra.Command {
-	return withSession(&cobra.Command{
-		Use:   "restore FILE",
-		Short: "Load an export into a node of the same lab",
-		Long: "Load an export (- for standard input) into a node under the same authority key.\n" +
-			"The node verifies every record and claim, and its peers then fetch them. Nothing is\n" +
-			"deleted, and restoring twice changes nothing. Once all of it is in, a lab that had\n" +
-			"lost every disk answers reads again.",
-		Example:           "  echomem restore lab.jsonl\n  gunzip < lab.jsonl.gz | echomem restore -",
+	cmd := &cobra.Command{
+		Use:   "restore DIR|FILE",
+		Short: "Load a backup or an export into a node of the same lab",
+		Long: "Load a folder of backups, or an export (- for standard input), into a node under the\n" +
+			"same authority key. The node verifies every record and claim, and its peers then fetch\n" +
+			"them. Nothing is deleted, and restoring twice changes nothing. Once all of it is in, a\n" +
+			"lab that had lost every disk answers reads again.\n" +
+			"A folder gives the claims of all its snapshots, and the policy then drops what it does\n" +
+			"not keep. A damaged file is named, and the rest is restored.",
+		Example:           "  echomem restore /backups/lab\n  gunzip < lab.jsonl.gz | echomem restore -",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
-	}, func(s *session, args []string) error {
+	}
+	latest := cmd.Flags().Bool("latest", false, "restore only the folder's newest snapshot")
+	return withSession(cmd, func(s *session, args []string) error {
+		if info, err := os.Stat(args[0]); args[0] != "-" && err == nil && info.IsDir() || *latest {
+			return openBackups(s, args[0], "claims restored").restore(*latest)
+		}
 		file, err := openInput(args[0])
 		if err != nil {
 			return err
@@ -36,22 +44,58 @@ func newRestoreCommand() *cobra.Command {
 			s.note("%s: line %d: %s", args[0], line, cause)
 		})
 		progress.Clear()
-		if len(r.Revoked) > 0 {
-			s.note("warning: the export has these agents revoked, so their tokens in this lab have ended: %s. `echomem enrol agent` brings one back,\n"+
-				"and `echomem revoke agent` withdraws whatever it published here before the restore", strings.Join(r.Revoked, ", "))
-		}
+		s.warnOfRevoked(r)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		err = s.answer(r, s.view(), func() {
-			s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
-		})
-		if status, err := s.node.Status(s.ctx); err == nil && status.Horizon != nil {
-			s.note("warning: if the lab still has a policy, restored claims from before %s will expire again; `echomem retain --all` ends it", timeText(*status.Horizon))
-		}
+		err = s.answer(r, s.view(), func() { s.printRestored(r) })
+		s.warnOfHorizon()
 		if err == nil && r.Refused+r.Pending > 0 {
 			return fmt.Errorf("the export is not wholly restored: %d refused, %d waiting for parents", r.Refused, r.Pending)
 		}
 		return err
 	})
+}
+
+func (s *session) printRestored(r backup.Restored) {
+	s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
+}
+
+func (s *session) warnOfRevoked(r backup.Restored) {
+	if len(r.Revoked) > 0 {
+		s.note("warning: the backup has these agents revoked, so their tokens in this lab have ended: %s. `echomem enrol agent` brings one back,\n"+
+			"and `echomem revoke agent` withdraws whatever it published here before the restore", strings.Join(r.Revoked, ", "))
+	}
+}
+
+func (s *session) warnOfHorizon() {
+	if status, err := s.node.Status(s.ctx); err == nil && status.Horizon != nil {
+		s.note("warning: if the lab still has a policy, restored claims from before %s will expire again; `echomem retain --all` ends it", timeText(*status.Horizon))
+	}
+}
+
+func (b *backups) restore(latest bool) error {
+	options := backup.RestoreOptions{Latest: latest, Progress: b.show, OnRefusal: b.tell}
+	r, err := b.folder.Restore(b.ctx, b.node.With(client.RetryFor(client.DefaultRetryFor)), options)
+	if client.TypeOf(err) == client.ProblemDiskFull && !latest {
+		err = fmt.Errorf("%w\n--latest leaves out the claims that had expired by the newest snapshot", err)
+	}
+	err = b.report(r, err, func() { b.printRestored(r.Restored) })
+	b.warnOfRevoked(r.Restored)
+	if err != nil {
+		return err
+	}
+	b.warnOfHorizon()
+	for _, id := range r.LostRetractions {
+		b.note("warning: the retraction %s is lost, so what it withdrew may count again", id)
+	}
+	if r.LostRecords > 0 {
+		b.note("warning: records are lost, so what they voided, revoked or withheld may count or show again; sign those anew")
+	}
+	if r.Whole {
+		return nil
+	}
+	return fmt.Errorf("the backup may not be wholly restored, so counts may be too high or too low: at least %d unreadable, %d without their parents, %d refused.\n"+
+		"Restore another copy too, or try --latest if the damage is old. A lab that has lost every disk waits for that, or for `echomem found --again`",
+		r.Unreadable, r.Orphaned, r.Refused)
 }

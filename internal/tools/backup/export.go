@@ -1,6 +1,7 @@
-// Package backup writes a node's records and blocks to one file, and restores them.
+// Package backup saves a lab's records and claims, and restores them. A [Folder] gains only what is new at each run.
+// An export is all of them in one file.
 //
-// The file is JSON Lines: a header with the records, a line for each block with
+// That file is JSON Lines: a header with the records, a line for each block with
 // parents first, and a trailer that counts the blocks. A file cut short has no
 // trailer, and so cannot pass for a whole one.
 package backup

@@ -42,37 +42,45 @@ type Restored struct {
 // Restore hands an export to a node of the same lab, which checks every record
 // and block as it would a peer's. Restoring again changes nothing. A block that
 // the node refuses goes to onRefusal with its line, and does not stop the rest.
-//
-// Old claims come before the later ones that keep them from expiring, so the export's policy is restored last.
-func Restore(ctx context.Context, node *client.Client, file io.Reader, progress Progress, onRefusal func(line int, cause string)) (Restored, error) {
+func Restore(ctx context.Context, node *client.Client, file io.Reader, progress Progress, onRefusal func(line int, cause string)) (restored Restored, err error) {
 	head, lines, err := readHeader(file)
 	if err != nil {
-		return Restored{}, err
-	}
-	start, err := node.Status(ctx)
-	if err != nil {
-		return Restored{}, err
-	}
-	merge, err := planMerge(ctx, node, start.Agent, head.Records)
-	if err != nil {
-		return Restored{}, err
-	}
-	restored := Restored{Records: len(head.Records)}
-	if err := restored.addRecords(ctx, node, merge.Records); err != nil {
 		return restored, err
 	}
-	restored.Revoked = merge.Revoked
-	pieces, err := restored.addBlocks(ctx, node, lines, func() { progress(restored.answered(), head.Claims) }, onRefusal)
-	if err == nil && pieces > 1 {
-		err = checkNoneExpired(ctx, node, start)
+	err = restored.around(ctx, node, head.Records, func(start client.Status) (whole bool, err error) {
+		pieces, err := restored.addBlocks(ctx, node, lines, func() { progress(restored.answered(), head.Claims) }, onRefusal)
+		if err == nil && pieces > 1 {
+			err = checkNoneExpired(ctx, node, start)
+		}
+		return restored.Refused+restored.Pending == 0, err
+	})
+	return restored, err
+}
+
+// around does what comes before and after a restore's claims. Old claims come before the later ones that keep them from
+// expiring, so the policy is restored last.
+func (r *Restored) around(ctx context.Context, node *client.Client, records [][]byte, addClaims func(start client.Status) (whole bool, err error)) error {
+	start, err := node.Status(ctx)
+	if err != nil {
+		return err
 	}
+	merge, err := planMerge(ctx, node, start.Agent, records)
+	if err != nil {
+		return err
+	}
+	r.Records = len(records)
+	if err := r.addRecords(ctx, node, merge.Records); err != nil {
+		return err
+	}
+	r.Revoked = merge.Revoked
+	whole, err := addClaims(start)
 	if err == nil {
-		err = restored.addRecords(ctx, node, merge.Policies)
+		err = r.addRecords(ctx, node, merge.Policies)
 	}
-	if err == nil && restored.Refused+restored.Pending == 0 {
+	if err == nil && whole {
 		err = finish(ctx, node)
 	}
-	return restored, err
+	return err
 }
 
 // finish ends the wait of a node that had lost claims. One of an earlier release needs no such word.

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/internal/pasted"
+	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/backup"
+)
+
+func init() { commands = append(commands, newBackupCommand) }
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup DIR",
+		Short: "Add the lab's new claims and records to a folder",
+		Long: "Add a snapshot of the lab to a folder that `echomem restore` reads. A run fetches only\n" +
+			"what the last one lacks, through any node, and changes no file. It is safe to kill, and\n" +
+			"to run twice at once. If the lab has lost claims, the snapshot keeps them, and the\n" +
+			"command fails. The folder holds no key, no token and no pending claim.\n" +
+			"--list, --check and --forget-older-than work on the folder alone, and make no snapshot.",
+		Example:           "  echomem backup /backups/lab\n  echomem backup /backups/lab --forget-older-than 30d",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: completeFiles,
+	}
+	asOperator := operatorFlag(cmd)
+	list := cmd.Flags().Bool("list", false, "list the snapshots")
+	check := cmd.Flags().Bool("check", false, "read every file that a snapshot needs, and name any that is damaged")
+	repair := cmd.Flags().Bool("repair", false, "read all of the last snapshot first, and fetch again whatever is damaged")
+	var age *time.Duration
+	cmd.Flags().Func("forget-older-than", "delete what is not needed to go back this `age`, such as 30d", func(text string) error {
+		length, err := pasted.Duration(text)
+		if age = &length; length < 0 {
+			return errors.New("must not be negative")
+		}
+		return err
+	})
+	cmd.MarkFlagsMutuallyExclusive("list", "check", "repair", "forget-older-than")
+	add := withReadSession(cmd, func(s *session, args []string) error {
+		return asOperator(s, func() error { return openBackups(s, args[0], "claims fetched").add(*repair) })
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		asJSON, _ := cmd.Flags().GetBool("json")
+		b := openBackups(&session{ctx: cmd.Context(), out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr(), json: asJSON}, args[0], "files checked")
+		switch {
+		case *list:
+			return b.list()
+		case *check:
+			return b.check()
+		case age != nil:
+			return b.forget(*age)
+		}
+		return add(cmd, args)
+	}
+	return cmd
+}
+
+// backups is a command's work on a folder of them.
+type backups struct {
+	*session
+	dir    string
+	folder *backup.Folder
+
+	showing  sync.Mutex
+	progress *terminal.Progress
+}
+
+func openBackups(s *session, dir, unit string) *backups {
+	b := &backups{session: s, dir: dir, progress: terminal.NewProgress(s.notes, unit)}
+	b.folder = backup.NewFolder(dir, func(file string, cause error) { b.tell("damaged: "+file, cause.Error()) })
+	return b
+}
+
+func (b *backups) tell(subject, cause string) {
+	b.showing.Lock()
+	defer b.showing.Unlock()
+	b.progress.Clear()
+	b.note("%s: %s", subject, cause)
+}
+
+func (b *backups) show(done, total int64) {
+	b.showing.Lock()
+	defer b.showing.Unlock()
+	b.progress.Set(done, total)
+}
+
+// report ends the work with its error or its answer.
+func (b *backups) report(value any, err error, text func()) error {
+	b.progress.Clear()
+	if err != nil {
+		return fmt.Errorf("%s: %w", b.dir, err)
+	}
+	return b.answer(value, b.view(), text)
+}
+
+func (b *backups) add(repair bool) error {
+	added, err := b.folder.Add(b.ctx, b.node, repair, b.show)
+	err = b.report(added, err, func() {
+		b.print("Snapshot %d has %s from %s. It added %d, in %s.", added.Number, terminal.Plural(added.Claims, "claim"), added.Node, added.New, terminal.Bytes(uint64(added.Bytes)))
+	})
+	lack := fmt.Sprintf("%s lacks %s of earlier runs, which cannot have expired. The snapshot keeps them", added.Node, terminal.Plural(added.Lacking, "claim"))
+	if err == nil && added.Lost {
+		return fmt.Errorf("%s.\n`echomem restore %s` brings them back. To go on without them, use a new folder", lack, b.dir)
+	} else if added.Lacking > 0 {
+		b.note("warning: %s. The node may be behind, or the lab may have lost them", lack)
+	}
+	return err
+}
+
+func (b *backups) list() error {
+	list, err := b.folder.List(b.ctx)
+	return b.report(map[string]any{"snapshots": list}, err, func() {
+		var table terminal.Table
+		table.Row("SNAPSHOT", "TIME", "NODE", "CLAIMS", "LACKING")
+		for _, s := range list {
+			table.Row(s.Number, timeText(s.Time), s.Node, s.Claims, s.Lacking)
+		}
+		table.Print(b.out)
+	})
+}
+
+func (b *backups) check() error {
+	checked, err := b.folder.Check(b.ctx, b.show)
+	err = b.report(checked, err, func() {
+		b.print("Checked %s: %s, %s.", terminal.Plural(checked.Snapshots, "snapshot"), terminal.Plural(checked.Files, "file"), terminal.Bytes(uint64(checked.Bytes)))
+	})
+	if err == nil && checked.Damaged > 0 {
+		return fmt.Errorf("found %s; while the lab runs, --repair makes a snapshot that is sound", terminal.Plural(checked.Damaged, "damaged file"))
+	}
+	return err
+}
+
+func (b *backups) forget(age time.Duration) error {
+	gone, err := b.folder.Forget(b.ctx, time.Now().Add(-age))
+	return b.report(gone, err, func() {
+		b.print("Forgot %s, kept %d, and freed %s.", terminal.Plural(gone.Snapshots, "snapshot"), gone.Kept, terminal.Bytes(uint64(gone.Bytes)))
+	})
+}

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/pack"
+	"tallowreach.example/echomem/internal/pack/parcel"
+)
+
+// Whatever a folder's files hold under sound checksums, a restore reads it without a panic, and has parents first.
+func FuzzReadFolder(f *testing.F) {
+	frame := pack.NewPacker(nil, pack.Light).Pack([]claim.Block{{Payload: []byte("one")}, {Payload: []byte("two")}})[0]
+	frames := parcel.End(parcel.Item{Bytes: frame.Bytes}.AppendTo(nil))
+	whole, parts := []section{{Pack: new(hash)}}, make([]part, parcel.Parts)
+	parts[0].Sections, parts[1].Sections = []section{{Pack: new(hash), Gone: bitmap{1}}}, whole
+	seed, _ := cbor.Marshal(snapshot{Version: snapshotVersion, Root: part{Parts: parts, Spares: whole}})
+	f.Add(seed, frames, []byte{})
+	f.Add([]byte("no snapshot"), frames, []byte("and more than a section"))
+	f.Fuzz(func(t *testing.T, snapshot, frames, tail []byte) {
+		folder := NewFolder(t.TempDir(), func(string, error) {})
+		w := packWriter{folder: folder}
+		_, _ = w.add([]parcel.Key{{0x10}, {0x01}}, frames)
+		for file, content := range map[string][]byte{
+			hash{}.file(packs): append(w.content, tail...),
+			fmt.Sprintf("snapshots/0000000001-%x", sha256.Sum256(snapshot)): snapshot,
+		} {
+			if os.MkdirAll(filepath.Dir(folder.path(file)), 0o700) != nil || os.WriteFile(folder.path(file), content, 0o600) != nil {
+				t.Fatal("cannot write", file)
+			}
+		}
+		files, _ := folder.list(snapshots)
+		s, err := folder.survey(t.Context(), files)
+		if err == nil && s.blind {
+			err = s.salvage()
+		}
+		if err != nil || len(files) != 1 {
+			t.Fatal(files, err)
+		}
+		_, _ = folder.merge(s.uses, func(entries []entry) error {
+			picked, _, _ := (&folderRestore{survey: s}).pick(entries, 0, nil)
+			if len(picked) > 2 || len(picked) == 2 && picked[0].key.Compare(picked[1].key) >= 0 {
+				t.Errorf("it picked %v", picked)
+			}
+			_, _ = inOrder(picked)
+			_, err := asStored(picked)
+			return err
+		})
+	})
+}

@@ -1,0 +1,148 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tallowreach.example/echomem/internal/pack"
+	"tallowreach.example/echomem/internal/pack/parcel"
+)
+
+const snapshotVersion = 1
+
+// A snapshot is all that a node held as one run began, and any claims of the snapshot before that it should have held.
+// Times are in microseconds.
+type snapshot struct {
+	Version int    `cbor:"1,keyasint"`
+	Lab     string `cbor:"2,keyasint"`
+	Node    string `cbor:"3,keyasint"`
+	// Time is by the clock of the machine that made it, and LabTime by the node's.
+	Time    int64 `cbor:"4,keyasint"`
+	LabTime int64 `cbor:"5,keyasint"`
+	// Horizon is the highest clock before which this run or an earlier one took a missing claim to have expired.
+	Horizon uint64 `cbor:"6,keyasint,omitempty"`
+	// Records have every record that RecordsDigest stands for, and those of earlier runs.
+	Records       []hash `cbor:"7,keyasint"`
+	RecordsDigest []byte `cbor:"8,keyasint"`
+	// Packing is the dictionary for claims that come plain.
+	Packing pack.DictionaryID `cbor:"9,keyasint,omitzero"`
+	Root    part              `cbor:"10,keyasint"`
+}
+
+// A part is a snapshot's claims in one slice of keys. It has Sections or else is split, with its Parts in place or in a File.
+type part struct {
+	// Digest is that of some set of claims which the part has all of. So a node that gives it has nothing new here.
+	Digest []byte `cbor:"1,keyasint,omitempty"`
+	Claims uint64 `cbor:"2,keyasint,omitempty"`
+	// Lacking is how many of the Claims the node did not hold, though they cannot have expired.
+	Lacking  uint64    `cbor:"3,keyasint,omitempty"`
+	Sections []section `cbor:"4,keyasint,omitempty"`
+	// Spares have the slice's retractions again, with their nearest ancestors, in other packs.
+	Spares []section `cbor:"5,keyasint,omitempty"`
+	Parts  []part    `cbor:"6,keyasint,omitempty"`
+	File   *hash     `cbor:"7,keyasint,omitempty"`
+}
+
+// noDigest is that of no set, not even the empty one.
+var noDigest = []byte{0}
+
+// inPlaceBytes bounds the Parts that lie in their parent's file, so that a run writes few files, and small ones.
+const inPlaceBytes = 2 << 10
+
+func (p *part) isSplit() bool { return p.Parts != nil || p.File != nil }
+
+var decoding, _ = cbor.DecOptions{MaxNestedLevels: 128, MaxArrayElements: 1 << 30}.DecMode() // the options are valid
+
+// readAs decodes a file.
+func (f *Folder) readAs(file string, value any) error {
+	content, err := f.read(file)
+	if err != nil {
+		return err
+	} else if err := decoding.Unmarshal(content, value); err != nil {
+		return f.noteDamage(file, err)
+	}
+	return nil
+}
+
+// partsOf returns those of a part that is split.
+func (f *Folder) partsOf(slice parcel.Slice, p *part) ([]part, error) {
+	parts := p.Parts
+	if p.File != nil {
+		if err := f.readAs(p.File.file(trees), &parts); err != nil {
+			return nil, err
+		}
+	}
+	if len(parts) != parcel.Parts || !slice.Part(0).Valid() {
+		return nil, parcel.ErrMalformed
+	}
+	return parts, nil
+}
+
+// join returns the part that is split into some.
+func (f *Folder) join(parts []part) (p part, err error) {
+	for i := range parts {
+		p.Claims += parts[i].Claims
+		p.Lacking += parts[i].Lacking
+	}
+	content, err := cbor.Marshal(parts)
+	switch {
+	case err != nil || p.Claims == 0:
+	case len(content) <= inPlaceBytes:
+		p.Parts = parts
+	default:
+		p.File = new(hash(sha256.Sum256(content)))
+		err = f.put(p.File.file(trees), content)
+	}
+	return p, err
+}
+
+var errNewer = errors.New("a later release wrote it")
+
+func (f *Folder) snapshot(file string) (s snapshot, err error) {
+	if err := f.readAs(file, &s); err != nil {
+		return snapshot{}, err
+	} else if s.Version != snapshotVersion {
+		return snapshot{}, f.noteDamage(file, errNewer)
+	}
+	return s, nil
+}
+
+// latest returns the newest snapshot that can be read, or an empty one.
+func (f *Folder) latest() snapshot {
+	files, _ := f.list(snapshots)
+	for _, file := range slices.Backward(files) {
+		if s, err := f.snapshot(file); err == nil {
+			return s
+		}
+	}
+	return snapshot{}
+}
+
+// numberOf returns a snapshot's. Numbers order the runs whatever the clock did. Two that ended together may share one.
+func numberOf(file string) int {
+	number, _ := strconv.Atoi(file[len(snapshots)+1:][:10]) // list has checked it
+	return number
+}
+
+// commit writes a snapshot, once all that it names is durable, and returns its file.
+func (f *Folder) commit(s *snapshot) (string, error) {
+	content, err := cbor.Marshal(s)
+	earlier, listErr := f.list(snapshots)
+	if err = errors.Join(err, listErr, f.sync()); err != nil {
+		return "", err
+	}
+	number := 1
+	if len(earlier) > 0 {
+		number += numberOf(earlier[len(earlier)-1])
+	}
+	file := fmt.Sprintf("%s/%010d-%x", snapshots, number, sha256.Sum256(content))
+	if err := f.put(file, content); err != nil {
+		return "", err
+	}
+	return file, f.sync()
+}
