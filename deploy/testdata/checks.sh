@@ -129,20 +129,22 @@ before_the_pending_pool_1() {
 
 after_the_pending_pool() { [[ $(pending) == 0 ]] || fail "the purge left a claim"; }
 
-# Every machine is lost once the export is made.
-before_export_and_restore_2() {
+# Every machine is lost once the backup is made.
+before_back_up_and_restore_2() {
 	local node
 	for node in rack1 rack2 rack3 rack4; do
 		ssh "root@$node" 'systemctl stop echomem && rm -r /var/lib/echomem'
 	done
 }
 
-after_export_and_restore() {
-	archive lab.jsonl.gz || fail "a restored lab cannot be archived"
+after_back_up_and_restore() {
+	echomem backup backups --dir lab/nodes/rack1 --json | jq -e '.new == 0 and .lacking == 0' || fail "a restored lab differs from its backup"
+	echomem export - --dir lab/nodes/rack1 | gzip >lab.jsonl.gz
 	{ gunzip <lab.jsonl.gz && printf '{"id":"%016x-%064x"}\n' $((1 << 60)) 1; } | gzip | tee fuller.gz >fuller.copy
-	archive fuller.gz && fail "an archive that lacks a claim of the last did not say so"
-	cmp fuller.gz.kept-* fuller.copy || fail "an archive that has a claim more was destroyed"
-	archive fuller.gz || fail "one such file has stopped the archives"
+	cp lab.jsonl.gz next.gz
+	echomem covers --replace next.gz fuller.gz && fail "an export that lacks a claim of the last did not say so"
+	cmp fuller.gz.kept-* fuller.copy || fail "an export that has a claim more was destroyed"
+	echomem covers --replace lab.jsonl.gz fuller.gz || fail "one such file has stopped the exports"
 	becomes 3 count rack3 fuzz-3
 	becomes "" leaked rack3 fuzz-3
 	becomes "rack1 rack2 rack3" roster rack3 fuzz-3

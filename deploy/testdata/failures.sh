@@ -7,8 +7,7 @@ mkdir -p deploy lab/nodes/rack1/agents
 echo key >lab/nodes/rack1/node.key
 echo unit >deploy/echomem.service
 echo '{"token": "first"}' >lab/nodes/rack1/agents/operator.key
-# shellcheck disable=SC2016
-printf '#!/bin/sh\necho exported\nexit "${EXPORT_EXITS:-0}"\n' >echomem
+echo 'a program of some length' >echomem
 systemctl() { [[ $1 != "$FAILS" ]]; }
 export -f systemctl
 
@@ -41,9 +40,4 @@ CUT=12 keeps "$rack1/usr/local/bin/echomem" send_program rack1
 succeeds send_program rack1
 CUT=12 keeps "$rack1/var/lib/echomem/agents/operator.key" send_agent operator rack1
 succeeds send_agent operator rack1
-
-succeeds archive lab.jsonl.gz
-succeeds test "$(gunzip <lab.jsonl.gz)" = exported
-echo last night >lab.jsonl.gz
-EXPORT_EXITS=3 keeps lab.jsonl.gz archive lab.jsonl.gz
 exit $failed
