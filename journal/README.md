@@ -116,6 +116,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Running a lab
 
 - [An upgrade that outran its records](design/an-upgrade-that-outran-its-records.md)
+- [A backup only adds files](design/backups-that-only-add.md)
 - [Containers and proxies](design/containers-and-proxies.md)
 - [Two processes with one key](design/copied-nodes.md)
 - [Draining a large pool](design/draining-a-large-pool.md)

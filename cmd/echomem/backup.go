@@ -92,7 +92,9 @@ func (b *backups) show(done, total int64) {
 // report ends the work with its error or its answer.
 func (b *backups) report(value any, err error, text func()) error {
 	b.progress.Clear()
-	if err != nil {
+	if isUnknownPath(err) {
+		return fmt.Errorf("%w\nA folder of backups needs a node of this release; an older one takes `export` and its file", err)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w", b.dir, err)
 	}
 	return b.answer(value, b.view(), text)

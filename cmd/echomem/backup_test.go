@@ -187,13 +187,14 @@ func TestABackupCostsWhatIsNewAndChangesNoFile(t *testing.T) {
 	b.observe(1000, year(2020))
 	b.add()
 	ids := b.observe(20_000, year(2021))
-	first, whole, files := b.add(), b.traffic.Load(), b.files()
+	b.add()
+	whole, files := b.traffic.Load(), b.files()
 	if again := b.add(); again.New != 0 || again.Bytes > 5<<10 || b.traffic.Load() > 4<<10 {
 		t.Errorf("with nothing new it moved %d bytes: %+v", b.traffic.Load(), again)
 	}
 	b.observe(3, year(2021).Add(time.Hour))
 	b.follow(client.Relay, ids[:2]...)
-	if next := b.add(); next.New != 5 || next.Bytes > first.Bytes/100 || b.traffic.Load() > whole/50 {
+	if next := b.add(); next.New != 5 || next.Bytes > 36<<10 || b.traffic.Load() > 64<<10 {
 		t.Errorf("for 5 claims it moved %d bytes of %d: %+v", b.traffic.Load(), whole, next)
 	}
 	now := b.files()
@@ -203,7 +204,7 @@ func TestABackupCostsWhatIsNewAndChangesNoFile(t *testing.T) {
 		}
 	}
 	b.expectWholeRestore(b.sound(), false)
-	if r := b.restore(b.sound(), false); !r.Whole || b.traffic.Load() > whole/10 {
+	if r := b.restore(b.sound(), false); !r.Whole || b.traffic.Load() > 21*r.Accepted { // their keys
 		t.Errorf("restoring again moved %d bytes of %d: %+v", b.traffic.Load(), whole, r)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -53,4 +54,34 @@ func FuzzReadFolder(f *testing.F) {
 			return err
 		})
 	})
+}
+
+// testdata/version1 is the last of 61 runs, without its copies. Every later release must read it.
+func TestARecordedBackupUnpacksToItsClaims(t *testing.T) {
+	folder := NewFolder("testdata/version1", func(file string, cause error) { t.Error(file, cause) })
+	files, _ := folder.list(snapshots)
+	s, err := folder.survey(t.Context(), files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, seen := &folderRestore{survey: s}, map[claim.ID]bool{}
+	_, err = folder.merge(s.uses, func(entries []entry) error {
+		picked, _, _ := r.pick(entries, 0, nil)
+		for _, e := range picked {
+			frame, err := pack.Unpack(e.block().frame.Bytes, e.block().frame.Dictionary)
+			if err != nil {
+				return err
+			}
+			c, id, err := claim.Decode(frame.Blocks[e.block().index].Payload)
+			if err != nil || parcel.KeyOf(id) != e.key || slices.ContainsFunc(c.Parents, func(parent claim.ID) bool { return !seen[parent] }) {
+				t.Errorf("%s is not its key's claim, or comes before a parent: %v", id, err)
+			}
+			seen[id] = true
+		}
+		return nil
+	})
+	others := []int{len(r.readRecords()), len(s.retractions), len(s.filesOf(trees)), len(s.filesOf(dictionaries))}
+	if err != nil || len(seen) != 571 || slices.Contains(others, 0) {
+		t.Errorf("it has %d claims, and %v records, retractions, trees and dictionaries: %v", len(seen), others, err)
+	}
 }
