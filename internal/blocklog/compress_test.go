@@ -105,7 +105,7 @@ func TestACompressedLogCanBeReadThinnedAndPacked(t *testing.T) {
 			records = dropMost(t, l, records)
 		}
 		wantRecords(t, open(t, fs.Crash(nil)), records)
-		if files := fs.Files("log"); strings.Contains(fmt.Sprint(files), compressedSuffix) {
+		if files := fs.Files("log"); strings.Contains(fmt.Sprint(files), compressedSuffix) == packs {
 			t.Errorf("%v are left", files)
 		}
 	}
@@ -119,6 +119,20 @@ func TestAFullDiskGetsRoomBackFromCompressedFilesWhereverItCrashes(t *testing.T)
 	l.StartPacking()
 	must(t, l.renew(t.Context(), l.segments()[0], nil))
 	thinOnAFullDisk(t, fs, l, records, 400<<10, 100<<10) // the second time they are packed files
+}
+
+// The survivors would take more room plain than all the records do compressed.
+func TestADropShrinksACompressedLogOnAFullDisk(t *testing.T) {
+	for _, packs := range []bool{false, true} {
+		t.Run(fmt.Sprint("packs ", packs), func(t *testing.T) {
+			t.Parallel()
+			fs := disktest.New()
+			records := writeText(t, open(t, fs), 2)
+			fs, l := compressed(t, fs)
+			l.packing.Store(packs)
+			thinOnAFullDisk(t, fs, l, records, 400<<10, 300<<10) // the second time they are kept files
+		})
+	}
 }
 
 func TestAFlippedBitInACompressedFileCostsAFrameAtMost(t *testing.T) {

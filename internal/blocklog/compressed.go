@@ -14,7 +14,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// Only older releases made compressed files.
+// Older releases made compressed files, and what a drop leaves of one is compressed too until the log has a dictionary.
 // Each stands for a segment or a kept file, whose name it has with compressedSuffix. Numbers are little-endian.
 //
 //	table | frames | table

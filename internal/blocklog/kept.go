@@ -121,10 +121,12 @@ var keptWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 25
 
 // writeKept makes the kept file of a range under a temporary name, from the records that
 // fill gives it in order. It returns nil, and makes no file, if there are none.
-func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *segment, err error) {
+// Unless compressUpTo is 0, it compresses the file, whose plain size that must bound.
+func (l *Log) writeKept(r Span, compressUpTo int64, fill func(add func(Record) error) error) (_ *segment, err error) {
 	temporary := filepath.Join(l.dir, keptTemp)
 	s, offset := &segment{Span: r, name: rangeName(r, keptSuffix), kept: true}, int64(segmentHeaderSize)
 	var out *bufio.Writer
+	var frames *compressor
 	defer func() {
 		if out != nil {
 			out.Reset(nil)
@@ -141,6 +143,10 @@ func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *seg
 			}
 			out = keptWriters.Get().(*bufio.Writer)
 			out.Reset(io.NewOffsetWriter(s.file, 0))
+			if compressUpTo > 0 {
+				frames = newCompressor(s.file, compressUpTo)
+				out.Reset(frames)
+			}
 			_, _ = out.Write(segmentHeader()) // an error sticks
 		}
 		s.addFence(r.Position, offset, false)
@@ -161,6 +167,12 @@ func (l *Log) writeKept(r Span, fill func(add func(Record) error) error) (_ *seg
 	s.size.Store(offset + int64(len(b)))
 	if err := out.Flush(); err != nil {
 		return nil, err
+	}
+	if frames != nil {
+		if s.compressed, err = frames.close(); err != nil {
+			return nil, err
+		}
+		s.name, s.file = s.name+compressedSuffix, s.compressed
 	}
 	if err := s.file.Sync(); err != nil {
 		return nil, err

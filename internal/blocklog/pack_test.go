@@ -306,7 +306,7 @@ func thinOnAFullDisk(t *testing.T, fs *disktest.FS, l *Log, records []Record, ro
 		wantRecords(t, l, records)
 		for _, crashed := range crashes {
 			if again := open(t, crashed); again.Serial() != serial {
-				again.StartPacking()
+				again.packing.Store(l.packing.Load())
 				must(t, again.MendHeaders(func(string, Position) {}))
 				must(t, again.Reclaim(t.Context(), trusted))
 				wantRecords(t, open(t, crashed.Crash(nil)), records)

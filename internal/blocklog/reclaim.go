@@ -103,7 +103,7 @@ func (l *Log) rewrite(ctx context.Context, s *segment, sound func(Record) bool) 
 		return err
 	}
 	room, job := int64(free/4*3), reclaiming{sound: sound}
-	if live := l.live(s); live > room && live > int64(segmentHeaderSize) {
+	if live := l.live(s); live > room && live > int64(segmentHeaderSize) && !s.isCompressedKept() {
 		return l.rewriteInPieces(ctx, s, job)
 	}
 	// A few survivors do not keep dictionaries that are the text of those which have gone.
@@ -204,10 +204,12 @@ func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, job reclai
 		return err
 	}
 	var kept *segment
-	if l.packing.Load() {
+	if l.staysCompressed(inputs) {
+		kept, err = l.writeKept(r, keptBound(inputs), survivors)
+	} else if l.packing.Load() {
 		kept, err = l.writePacked(ctx, r, func() int { return 1 }, survivors)
 	} else {
-		kept, err = l.writeKept(r, survivors)
+		kept, err = l.writeKept(r, 0, survivors)
 	}
 	if err != nil {
 		return err
