@@ -39,6 +39,16 @@ One run each, on five cores of a very busy machine, with `--text mix`. Trust the
 | A refill of 309,000: bytes a claim, of 972 | 995 | 355 |
 | The same: claims a second on one core, and on four | 57,000, 149,000 | 67,000, 194,000 |
 
+This change by itself, against the commit before it, on 24 nodes on tmpfs. Two runs each, alternately, on the same busy machine:
+
+| | Packed log, plain wire | Packed wire |
+| --- | --- | --- |
+| Bytes received for a block's byte | 1.41, 1.58 | 0.47, 0.50 |
+| CPU µs a claim | 104, 90 | 49, 58 |
+| Mean p99, ms | 1,630, 3,275 | 258, 1,003 |
+
+Unpacking was a tenth of the lab's CPU, or about 6 µs a claim against an aim of 3. Packing was 5%, and indexing dictionaries 4%.
+
 The refill meets the aim of 0.45. These short live runs, which include a new lab's first dictionaries, do not. Not measured: a refill over 500 Mbit/s or on eight cores, and a flood.
 
 ## What still goes plain
