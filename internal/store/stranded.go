@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -78,11 +79,15 @@ func (s *Store) HasStranded(ctx context.Context, before uint64) (has bool, err e
 	if err := s.findStranded(ctx, func(clock uint64) bool { return clock < before }); err != nil || len(s.stranded.ids) == 0 {
 		return false, err
 	}
-	copies, err := s.mereCopies()
 	for id := range s.stranded.ids {
-		has = has || copies[id] && id.Clock() < before
+		if id.Clock() >= before {
+			continue
+		}
+		if has, err := s.hasMereCopy(&id); has || err != nil {
+			return has, err
+		}
 	}
-	return has, err
+	return false, s.Err()
 }
 
 func (s *Store) shedStranded(ctx context.Context) error {
@@ -136,15 +141,24 @@ func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool
 	if s.stranded.known {
 		return nil
 	}
-	copies, err := s.mereCopies()
-	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(copies)), func(id claim.ID) bool { return lapsed(id.Clock()) }) {
-		s.stranded.known = err == nil && len(copies) == 0
+	var anyCopy, anyOld bool
+	_, err := s.scanPool(0, func(w *pool.Waiting) bool {
+		anyCopy, anyOld = anyCopy || w.Mere(), w.Mere() && lapsed(w.ID.Clock())
+		return !anyOld
+	})
+	err = cmp.Or(s.Err(), err)
+	if err != nil || !anyOld {
+		s.stranded.known = err == nil && !anyCopy
 		return err
 	}
 	found := map[claim.ID]bool{}
 	err = s.scanLog(func(r blocklog.Record) error {
 		_, id, err := claim.DecodeInPlace(r.Payload)
-		if copies[id] {
+		if err != nil {
+			return err
+		}
+		mere, err := s.hasMereCopy(&id)
+		if mere {
 			found[id] = true
 		}
 		return errors.Join(err, ctx.Err())
@@ -153,13 +167,9 @@ func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool
 	return err
 }
 
-func (s *Store) mereCopies() (map[claim.ID]bool, error) {
-	_, mere, err := s.PendingIDs()
-	copies := make(map[claim.ID]bool, len(mere))
-	for _, id := range mere {
-		copies[id] = true
-	}
-	return copies, err
+func (s *Store) hasMereCopy(id *claim.ID) (bool, error) {
+	w, err := s.pool.Find(id)
+	return w != nil && w.Mere(), s.health.judgeRead(err)
 }
 
 // recallStranded has TakeLeftOut try the records that have left the pool, if an ancestor is back.

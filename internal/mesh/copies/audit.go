@@ -49,7 +49,7 @@ type audit struct {
 
 // A lot is claims of one origin. If old is set, they last here and are from before the horizon.
 type lot struct {
-	ids []claim.ID
+	ids *queue
 	old bool
 }
 
@@ -61,9 +61,8 @@ type pass struct {
 	peer *peer
 	// sending is set if the pages bring their blocks, and took once the peer has taken any.
 	sending, took bool
-	// The origin in hand has had its first at claims asked about, of which the peer lacked these.
-	origin, at int
-	lacked     []claim.ID
+	// The origin in hand has had at claims asked about. The peer lacked so many of those, which have gone to the back of the lot.
+	origin, at, lacked int
 	// page is the next Confirm, once made. busy is set from when that begins until it is answered.
 	page *wire.Confirm
 	busy bool
@@ -71,10 +70,13 @@ type pass struct {
 	here []store.Status
 }
 
-// lone counts the open claims, if there is cause to think that they have one copy.
+// lone counts the open claims, and all of the origin in hand, if there is cause to think that they have one copy.
 func (a *audit) lone() (n uint64) {
 	for i := 0; a.doubted && i < len(a.open); i++ {
-		n += uint64(len(a.open[i].ids))
+		n += uint64(a.open[i].ids.len)
+	}
+	if a.doubted && a.pass != nil {
+		n += uint64(a.pass.at - a.pass.lacked)
 	}
 	return n
 }
@@ -100,7 +102,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 		// A node that has just lost a peer may be cut off from the parent of an old copy, which has been accepted and has expired.
 		return ours && (listed == nil || p.ID.Clock() >= horizon)
 	}
-	byOrigin, old, before := map[string][]claim.ID{}, map[string][]claim.ID{}, map[*peer]uint64{}
+	byOrigin, old, before := queues{}, queues{}, map[*peer]uint64{}
 	for _, p := range c.peers {
 		before[p] = p.vouched
 	}
@@ -108,9 +110,9 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	c.links.Work(func() {
 		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
 			if !p.Copy && p.ID.Clock() < horizon {
-				old[p.Origin] = append(old[p.Origin], p.ID)
+				old.push(p.Origin, p.ID)
 			} else if answersFor(p) {
-				byOrigin[p.Origin] = append(byOrigin[p.Origin], p.ID)
+				byOrigin.push(p.Origin, p.ID)
 			}
 			return true
 		})
@@ -130,7 +132,7 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 	})
 }
 
-func lots(byOrigin map[string][]claim.ID, old bool) (all []lot) {
+func lots(byOrigin queues, old bool) (all []lot) {
 	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
 		all = append(all, lot{byOrigin[origin], old})
 	}
@@ -189,12 +191,12 @@ func (c *Copies) nextPass() *pass {
 }
 
 func (c *Copies) makePage(s *pass) {
-	ids, most := c.audit.open[s.origin].ids[s.at:], maxIDs
+	ids, most := c.audit.open[s.origin].ids, maxIDs
 	if s.sending && s.at == 0 {
 		most = firstPage
 	}
 	adopt := c.audit.open[s.origin].old && s.peer.link.Peer().Level < keepsOldCopies
-	page := &wire.Confirm{Cut: c.host.Own(), Adopt: adopt, IDs: slices.Clone(ids[:min(len(ids), most)])}
+	page := &wire.Confirm{Cut: c.host.Own(), Adopt: adopt, IDs: ids.front(min(ids.len-s.lacked, most))}
 	s.busy = true
 	if !s.sending {
 		s.page = page
@@ -224,19 +226,21 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 	if len(held) != len(ids) || a.pass != s {
 		return len(held) == len(ids)
 	}
-	took := false
+	open, took := a.open[s.origin].ids, false
+	open.pop(len(ids))
 	for i, id := range ids {
 		if held[i] == wire.Pooled {
 			s.peer.vouched++
 		}
 		if held[i] == wire.Absent && (!s.sending || s.here[i] != 0) {
-			s.lacked = append(s.lacked, id)
+			open.push(id)
+			s.lacked++
 		} else {
 			took = true
 		}
 	}
 	s.at, s.busy, s.took = s.at+len(ids), false, s.took || took
-	if s.at < len(a.open[s.origin].ids) && (took || !s.sending) {
+	if s.lacked < open.len && (took || !s.sending) {
 		return true
 	}
 	a.endOrigin()
@@ -253,13 +257,12 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 	return true
 }
 
-// endOrigin keeps the claims that the pass has not reached, and behind them those that the peer lacked.
+// endOrigin leaves open the claims that the pass has not reached, and behind them those that the peer lacked.
 func (a *audit) endOrigin() {
 	s := a.pass
-	a.open[s.origin].ids = append(a.open[s.origin].ids[s.at:], s.lacked...)
-	s.origin, s.at, s.lacked = s.origin+1, 0, nil
+	s.origin, s.at, s.lacked = s.origin+1, 0, 0
 }
 
 func (a *audit) endPass() {
-	a.open, a.pass = slices.DeleteFunc(a.open, func(l lot) bool { return len(l.ids) == 0 }), nil
+	a.open, a.pass = slices.DeleteFunc(a.open, func(l lot) bool { return l.ids.len == 0 }), nil
 }

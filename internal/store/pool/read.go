@@ -22,6 +22,9 @@ func (p *Pool) Find(id *claim.ID) (*Waiting, error) {
 	p.mu.Lock()
 	slot := p.find(id)
 	p.mu.Unlock()
+	if slot == 0 {
+		return nil, nil
+	}
 	w, err := p.At(slot)
 	if w == nil || w.ID != *id {
 		return nil, err
