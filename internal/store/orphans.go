@@ -22,7 +22,7 @@ func (w *writer) hasExpired(waiting *pool.Waiting, parents []uint64) bool {
 	return waiting.Mere() && expired != nil && (*expired)(waiting, parents, max(waiting.ID.Clock(), w.pool.LatestWaiter(&waiting.ID)))
 }
 
-// eachOrphan calls fn for the blocks in the pool, until an error.
+// eachOrphan calls fn for the blocks in the pool, until an error. Each is valid during its call only.
 func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
 	var failure error
 	_, err := s.scanPool(0, func(w *pool.Waiting) bool {
@@ -34,16 +34,8 @@ func (s *Store) eachOrphan(fn func(*pool.Waiting) error) error {
 
 // scanPool is ScanPool with all that is known of each block.
 func (s *Store) scanPool(from pool.Slot, visit func(*pool.Waiting) bool) (next pool.Slot, err error) {
-	reader := s.pool.Reader()
-	for slot := s.pool.Next(from, ""); slot != 0; slot = s.pool.Next(slot+1, "") {
-		waiting, err := s.pool.Read(reader, slot)
-		if err != nil {
-			return 0, s.health.judgeRead(err)
-		} else if waiting != nil && !visit(waiting) {
-			return slot + 1, nil
-		}
-	}
-	return 0, nil
+	next, err = s.pool.Scan(from, visit)
+	return next, s.health.judgeRead(err)
 }
 
 // adoptPending makes claims that are published here last, though the pool had them as copies.

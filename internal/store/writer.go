@@ -243,8 +243,8 @@ func (w *writer) release() (err error) {
 			break
 		}
 		taken = append(taken, slot)
-		waiting, err := w.pool.Read(reader, slot)
-		if err != nil {
+		waiting := new(pool.Waiting)
+		if _, err := w.pool.Read(reader, slot, waiting); err != nil {
 			return err
 		}
 		c := unchecked(waiting.Block, waiting.ID, waiting.Claim)

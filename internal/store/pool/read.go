@@ -22,9 +22,6 @@ func (p *Pool) Find(id *claim.ID) (*Waiting, error) {
 	p.mu.Lock()
 	slot := p.find(id)
 	p.mu.Unlock()
-	if slot == 0 {
-		return nil, nil
-	}
 	w, err := p.At(slot)
 	if w == nil || w.ID != *id {
 		return nil, err
@@ -33,22 +30,46 @@ func (p *Pool) Find(id *claim.ID) (*Waiting, error) {
 }
 
 // At returns the block in a slot, or nil.
-func (p *Pool) At(slot Slot) (*Waiting, error) { return p.Read(p.Reader(), slot) }
+func (p *Pool) At(slot Slot) (*Waiting, error) {
+	if slot == 0 {
+		return nil, nil
+	}
+	w := new(Waiting)
+	if ok, err := p.Read(p.Reader(), slot, w); !ok {
+		return nil, err
+	}
+	return w, nil
+}
 
 // Reader returns a reader for a series of calls to Read.
 func (p *Pool) Reader() *blocklog.Reader { return p.log.Reader() }
 
-// Read is At with reading ahead.
-func (p *Pool) Read(reader *blocklog.Reader, slot Slot) (*Waiting, error) {
+// Read is At with reading ahead, and into the caller's memory. It reports whether it has filled that.
+func (p *Pool) Read(reader *blocklog.Reader, slot Slot, w *Waiting) (bool, error) {
 	record, ok, err := p.record(reader, slot)
 	if !ok {
-		return nil, err
+		return false, err
 	}
-	w := &Waiting{Block: record.Block, Source: p.entryAt(slot).source, Copy: record.Stamp == 0}
-	if w.Claim, w.ID, err = claim.DecodeInPlace(record.Payload); err != nil {
-		return nil, damaged(err)
+	*w = Waiting{Block: record.Block, Source: p.entryAt(slot).source, Copy: record.Stamp == 0}
+	var decoder claim.Decoder
+	if err := decoder.Decode(record.Payload, &w.Claim, &w.ID); err != nil {
+		return false, damaged(err)
 	}
-	return w, nil
+	return true, nil
+}
+
+// Scan visits the blocks from a slot on, until visit returns false. It returns the slot from which
+// to go on, or 0 at the end. What visit is given is valid during the call only.
+func (p *Pool) Scan(from Slot, visit func(*Waiting) bool) (next Slot, err error) {
+	reader, w := p.log.ReusingReader(), new(Waiting)
+	for slot := p.Next(from, ""); slot != 0; slot = p.Next(slot+1, "") {
+		if ok, err := p.Read(reader, slot, w); err != nil {
+			return 0, err
+		} else if ok && !visit(w) {
+			return slot + 1, nil
+		}
+	}
+	return 0, nil
 }
 
 // record follows a block that a compaction moves while it is being read.
