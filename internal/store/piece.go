@@ -153,7 +153,17 @@ func (p *piece) lookAhead(now tally.Pinned) error {
 
 // unchecked returns a candidate for a block that was checked before it was stored.
 func unchecked(block claim.Block, id claim.ID, decoded claim.Claim) *candidate {
-	c := &candidate{result: new(Result), block: &block, hints: make([]index.Hint, 1+len(decoded.Parents))}
-	c.ID, c.Claim, c.Size, c.Parents = id, decoded, block.Size(), slices.Repeat([]uint64{ledger.Unknown}, len(decoded.Parents))
+	c := new(candidate)
+	c.reset(new(Result), &block, &id, &decoded)
 	return c
+}
+
+// reset is unchecked in the memory of an earlier candidate.
+func (c *candidate) reset(result *Result, block *claim.Block, id *claim.ID, decoded *claim.Claim) {
+	hints, parents := append(c.hints[:0], index.Hint{}), c.Parents[:0]
+	for range decoded.Parents {
+		hints, parents = append(hints, index.Hint{}), append(parents, ledger.Unknown)
+	}
+	*c, *result = candidate{result: result, block: block, hints: hints}, Result{}
+	c.ID, c.Claim, c.Size, c.Parents = *id, *decoded, block.Size(), parents
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -221,6 +222,15 @@ func (c *candidate) orphan(signers Signers) pool.Orphan {
 // One release, and one read of an export or a replay, takes about this much.
 const admitBlocks, admitBytes = 2048, 1 << 20
 
+// released is the memory that a block needs on its way out of the pool.
+type released struct {
+	waiting   pool.Waiting
+	candidate candidate
+	result    Result
+}
+
+var spareReleased = sync.Pool{New: func() any { return new([]*released) }}
+
 // release accepts one bounded batch of the blocks whose parent has come. It
 // follows chains within the batch, so the worst order costs no more than the best.
 func (w *writer) release() (err error) {
@@ -236,18 +246,23 @@ func (w *writer) release() (err error) {
 			w.pool.Park(slot, nil)
 		}
 	}()
-	reader := w.pool.Reader()
+	reader, spare := w.pool.Reader(), spareReleased.Get().(*[]*released)
+	defer spareReleased.Put(spare)
 	for n, bytes := 0, 0; n < admitBlocks && bytes < admitBytes; n++ {
 		slot := w.pool.TakeReady()
 		if slot == 0 {
 			break
 		}
 		taken = append(taken, slot)
-		waiting := new(pool.Waiting)
-		if _, err := w.pool.Read(reader, slot, waiting); err != nil {
-			return err
+		if n == len(*spare) {
+			*spare = append(*spare, new(released))
 		}
-		c := unchecked(waiting.Block, waiting.ID, waiting.Claim)
+		r := (*spare)[n]
+		waiting, c := &r.waiting, &r.candidate
+		if ok, err := w.pool.Read(reader, slot, waiting); !ok {
+			return cmp.Or(err, pool.ErrDamaged)
+		}
+		c.reset(&r.result, &waiting.Block, &waiting.ID, &waiting.Claim)
 		c.source = waiting.Source
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size
