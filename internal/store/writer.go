@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -264,6 +265,9 @@ func (w *writer) release() (err error) {
 		}
 		c.reset(&r.result, &waiting.Block, &waiting.ID, &waiting.Claim)
 		c.source = waiting.Source
+		if n > 0 && slices.Equal(c.Claim.Parents, (*spare)[n-1].candidate.Claim.Parents) {
+			copy(c.Parents, (*spare)[n-1].candidate.Parents) // siblings need one look-up
+		}
 		w.tally.Prepare(&c.Entry)
 		bytes += c.Size
 		switch fit, orphan, err := w.examine(p, c, nil); {

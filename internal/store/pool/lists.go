@@ -153,13 +153,18 @@ func (p *lists) makeReady(slot Slot) {
 	p.ready = append(p.ready, slot)
 }
 
-// arrived readies all that wait for id, in constant time.
+// arrived readies all that wait for id, the oldest first, so that their release reads the pool's log forwards.
 func (p *lists) arrived(id *claim.ID) {
 	if p.waiting.Len() == 0 {
 		return
 	}
-	if first := Slot(p.waiting.Take(p.key(id).tag(), hashtable.ByTag)); first != 0 {
-		p.ready = append(p.ready, first)
+	var oldest Slot
+	for slot := Slot(p.waiting.Take(p.key(id).tag(), hashtable.ByTag)); slot != 0; {
+		e := p.entry(slot)
+		e.next, oldest, slot = oldest, slot, e.next
+	}
+	if oldest != 0 {
+		p.ready = append(p.ready, oldest)
 	}
 }
 

@@ -159,7 +159,7 @@ func (p *Pool) choose(orphans []Orphan) (fresh []*Orphan, err error) {
 	return fresh, nil
 }
 
-// Arrived readies all that wait for id, in constant time.
+// Arrived readies all that wait for id.
 func (p *Pool) Arrived(id *claim.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
