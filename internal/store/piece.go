@@ -151,14 +151,7 @@ func (p *piece) lookAhead(now tally.Pinned) error {
 	return p.ahead.Look(now, p.entries)
 }
 
-// unchecked returns a candidate for a block that was checked before it was stored.
-func unchecked(block claim.Block, id claim.ID, decoded claim.Claim) *candidate {
-	c := new(candidate)
-	c.reset(new(Result), &block, &id, &decoded)
-	return c
-}
-
-// reset is unchecked in the memory of an earlier candidate.
+// reset makes c the candidate of a block from this store's own disk, which needs no check.
 func (c *candidate) reset(result *Result, block *claim.Block, id *claim.ID, decoded *claim.Claim) {
 	hints, parents := append(c.hints[:0], index.Hint{}), c.Parents[:0]
 	for range decoded.Parents {

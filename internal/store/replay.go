@@ -24,13 +24,16 @@ var errAborted = errors.New("told to stop while replaying the log")
 
 // loadPool reads the pool's log back.
 func (s *Store) loadPool(survey *recovery.Survey) error {
+	var memory released
+	w, c := &memory.waiting, &memory.candidate
 	return s.readLedger(func(accepted ledger.Reader) error {
-		return survey.ReadPool(func(r blocklog.Record) error {
-			decoded, id, err := claim.DecodeInPlace(r.Payload)
+		return survey.ReadPool(func(r blocklog.Record) (err error) {
+			w.Block = r.Block
+			w.Claim, w.ID, err = claim.DecodeInPlace(r.Payload)
 			if err != nil {
 				return unknownRecord(s.poolLog, &r, err)
 			}
-			c := unchecked(r.Block, id, decoded)
+			c.reset(&memory.result, &w.Block, &w.ID, &w.Claim)
 			_, held, err := accepted.SeqOf(&c.ID)
 			if held || err != nil {
 				return err

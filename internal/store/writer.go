@@ -223,7 +223,7 @@ func (c *candidate) orphan(signers Signers) pool.Orphan {
 // One release, and one read of an export or a replay, takes about this much.
 const admitBlocks, admitBytes = 2048, 1 << 20
 
-// released is the memory that a block needs on its way out of the pool.
+// released is the memory for a block that is read from the pool's log.
 type released struct {
 	waiting   pool.Waiting
 	candidate candidate
