@@ -12,8 +12,13 @@ import (
 // send publishes drafts as a batch that refuses missing parents.
 func send(t *testing.T, p *Publisher, agent *identity.AgentKey, drafts ...Draft) []*Outcome {
 	t.Helper()
+	return sendBatch(t, p, agent, true, drafts)
+}
+
+func sendBatch(t *testing.T, p *Publisher, agent *identity.AgentKey, refuseMissing bool, drafts []Draft) []*Outcome {
+	t.Helper()
 	outcomes, err := p.Publish(t.Context(), Request{
-		Agent: agent, Batch: true, RefuseMissing: true, Charge: func(int) error { return nil },
+		Agent: agent, Batch: true, RefuseMissing: refuseMissing, Charge: func(int) error { return nil },
 		Drafts: func(seal func(Draft) error) error {
 			for _, d := range drafts {
 				d.Now = time.Now()
