@@ -36,6 +36,7 @@ const (
 	ProblemUndecided       ProblemType = "urn:echomem:undecided"
 	ProblemUnkept          ProblemType = "urn:echomem:unkept"
 	ProblemUnavailable     ProblemType = "urn:echomem:unavailable"
+	ProblemMending         ProblemType = "urn:echomem:mending"
 	ProblemTooSlow         ProblemType = "urn:echomem:too-slow"
 	ProblemInProgress      ProblemType = "urn:echomem:in-progress"
 	ProblemDiskFull        ProblemType = "urn:echomem:disk-full"
@@ -69,6 +70,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemUndecided:       http.StatusServiceUnavailable,
 	ProblemUnkept:          http.StatusServiceUnavailable,
 	ProblemUnavailable:     http.StatusServiceUnavailable,
+	ProblemMending:         http.StatusServiceUnavailable,
 	ProblemTooSlow:         http.StatusServiceUnavailable,
 	ProblemInProgress:      http.StatusServiceUnavailable,
 	ProblemDiskFull:        http.StatusInsufficientStorage,

@@ -70,6 +70,8 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("horizon_seconds", "The time before which claims may be gone, in seconds since 1970, or 0.", float64(n.Collector.Horizon())/1e6)
 	counter("accepted_claims_total", "Claims accepted since the store was made, those that have expired too.", float64(n.Store.Head()))
 	counter("store_reopens_total", "Times that the store was reopened after damage or a failed flush.", float64(n.Reopens))
+	gauge("log_damaged", "1 while a part of the log is damaged, and is not yet mended.", oneIf(n.Store.Mending()))
+	counter("mended_claims_total", "Claims that damage took from the log, and that were written back from peers.", float64(n.Store.Mended()))
 	counter("duplicate_blocks_total", "Blocks received that were already held.", float64(stats.Duplicates))
 	counter("refused_blocks_total", "Blocks that the store refused, from peers or callers.", float64(stats.Refused))
 

@@ -48,6 +48,7 @@ var causes = []struct {
 	field, cause string
 }{
 	{store.ErrFailed, client.ProblemUnavailable, "", "this node's store has failed, and is being reopened"},
+	{store.ErrMending, client.ProblemMending, "", "the answer needs a damaged part of this node's log, which is being fetched from peers"},
 	{store.ErrFull, client.ProblemDiskFull, "", "this node's disk is full; " + store.FullRemedy},
 	{store.ErrPoolFull, client.ProblemPoolFull, "parents", "some are missing, and the pending pool has no room for this claim"},
 	{store.ErrMissingParents, client.ProblemMissingParents, "parents", "this node has not accepted the ids in missing"},

@@ -40,11 +40,3 @@ func (l *Log) Files() (files []Extent) {
 
 // OnRemove sets what Remove calls once Flushed has shrunk, and before any file goes. Call it straight after Open.
 func (l *Log) OnRemove(hook func()) { l.onRemove = hook }
-
-// FileEnd returns where the positions of the file that stands for a position end, or false if there is no such file.
-func (l *Log) FileEnd(at Position) (Position, bool) {
-	if s := l.segmentAt(at); s != nil {
-		return s.To, true
-	}
-	return 0, false
-}

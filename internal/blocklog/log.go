@@ -61,6 +61,7 @@ type Log struct {
 	plainBytes  atomic.Int64
 	durable     atomic.Uint64 // the position up to which the log is flushed
 	onRemove    func()
+	mending
 
 	dropping sync.Mutex // held for a Propose, an Adopt or a Reclaim
 	dropped  atomic.Pointer[dropped]
@@ -106,6 +107,8 @@ type segment struct {
 	leaving atomic.Bool
 	// badHeader is set until MendHeaders has dealt with it.
 	badHeader bool
+	// unread is the error that the disk gave as the file was loaded.
+	unread error
 	// compressed, if set, is file. Size and offsets are still those of the plain one.
 	compressed *compressedFile
 

@@ -15,6 +15,15 @@ import (
 
 // Open opens or makes the log in dir, with segments of up to a size. Call Recover before Append or Sync.
 func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
+	l, err := OpenToMend(fs, dir, segmentSize)
+	if err == nil && l.Unread(0) != nil {
+		return nil, errors.Join(l.Unread(0), l.Close())
+	}
+	return l, err
+}
+
+// OpenToMend is Open for a caller that looks at Unread before anything else.
+func OpenToMend(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -81,7 +90,7 @@ func (l *Log) openSegments() error {
 				s.file, err = l.fs.OpenFile(filepath.Join(l.dir, s.name), false)
 			}
 			if err == nil {
-				all, err = append(all, s), s.load()
+				all, err = append(all, s), s.loadPastErrors()
 			}
 		}
 		if err != nil {

@@ -127,7 +127,10 @@ func (l *Log) packFiles(ctx context.Context, inputs []*segment, pace Pace) error
 
 // scanLasting is scanExcept with records that are Packed, and stay valid. It also reports whether it met damage.
 func (l *Log) scanLasting(s *segment, dead []Span, r Span, fn func(r Record, afterDamage bool) error) (damaged bool, err error) {
-	if s.packed != nil {
+	defer func() { l.noteScan(s, damaged, err) }()
+	if s.unread != nil {
+		return false, s.unread
+	} else if s.packed != nil {
 		return l.scanPacked(s, dead, r, Packed, fn)
 	}
 	err = l.scanExcept(s, dead, s.overlap(r), func(r Record, afterDamage bool) error {

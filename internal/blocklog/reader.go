@@ -18,6 +18,8 @@ const (
 type Reader struct {
 	log    *Log
 	detail Detail
+	// unaided is set if it uses neither patches nor the Mender.
+	unaided bool
 	// window is the bytes from position start on or, if it is of a kept or packed file, entries.
 	start  Position
 	window []byte
@@ -73,8 +75,8 @@ func (r *Reader) inWindow(at Position) (Record, bool) {
 	return parseRecord(r.window[at-r.start:], at)
 }
 
-// readAhead reads a record with a new window, of so many bytes or as many as it needs.
-func (r *Reader) readAhead(at Position, bytes int) (Record, error) {
+// readFile reads a record with a new window, of so many bytes or as many as it needs.
+func (r *Reader) readFile(at Position, bytes int) (Record, error) {
 	var tried *segment
 	var err error
 	// Reclaim or Pack may put another file in the place of the one that is being read.

@@ -206,10 +206,8 @@ func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, job reclai
 	var kept *segment
 	if l.staysCompressed(inputs) {
 		kept, err = l.writeKept(r, keptBound(inputs), survivors)
-	} else if l.packing.Load() {
-		kept, err = l.writePacked(ctx, r, func() int { return 1 }, survivors)
 	} else {
-		kept, err = l.writeKept(r, 0, survivors)
+		kept, err = l.writeFile(ctx, r, survivors)
 	}
 	if err != nil {
 		return err
@@ -220,6 +218,14 @@ func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, job reclai
 	rest.spans = rest.without(r)
 	l.dropped.Store(&rest)
 	return nil
+}
+
+// writeFile is writePacked in a log that packs, and otherwise writeKept.
+func (l *Log) writeFile(ctx context.Context, r Span, fill func(add func(Record) error) error) (*segment, error) {
+	if l.packing.Load() {
+		return l.writePacked(ctx, r, func() int { return 1 }, fill)
+	}
+	return l.writeKept(r, 0, fill)
 }
 
 // install is swap, and then deletes the dictionaries that only the inputs needed.

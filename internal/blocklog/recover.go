@@ -21,6 +21,7 @@ type suspect struct {
 // the next Sync, so that the log can still be read.
 func (l *Log) Recover(synced Position) error {
 	all := l.segments()
+	l.lastNumber = max(l.lastNumber, synced.segment()) // whose file may be lost
 	if len(all) == 0 || !all[len(all)-1].canBeTail() {
 		return nil
 	}
@@ -52,7 +53,7 @@ func (l *Log) Recover(synced Position) error {
 }
 
 func (s *segment) canBeTail() bool {
-	return s.packed != nil || !s.kept && s.compressed == nil
+	return s.unread == nil && (s.packed != nil || !s.kept && s.compressed == nil)
 }
 
 // unsynced returns the offsets between which the tail's sound records from a position on lie.
@@ -85,7 +86,7 @@ func (s *segment) unsynced(synced Position) (from, end int64, err error) {
 func (l *Log) MendHeaders(report func(problem string, at Position)) error {
 	for _, s := range l.segments() {
 		mend := func(damaged bool, part string, write func() error) error {
-			if !damaged || s.size.Load() == 0 && s.compressed == nil {
+			if !damaged || s.unread != nil || s.size.Load() == 0 && s.compressed == nil {
 				return nil
 			}
 			report(fmt.Sprintf("the %s of %s is damaged", part, l.path(s)), s.From)

@@ -37,6 +37,7 @@ type Store interface {
 	Released() <-chan struct{}
 	Manifest() *manifest.Manifest
 	Remember(change func(*manifest.Record)) error
+	Mending() bool
 	LeftOut() uint64
 	TakeLeftOut(ctx context.Context, horizon uint64) error
 	ExpireStranded(ctx context.Context)
@@ -146,6 +147,7 @@ func Start(c Config) (*Mesh, error) {
 		Join:        func() error { return c.Registry.Join(c.Self) },
 		Arrivals:    m.arrivals,
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Packer: m.packer, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
+		Mending:    c.Store.Mending,
 		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Ended: files.holders.Places, Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})
 	if files.Drained.Load() {

@@ -166,17 +166,20 @@ func Run(ctx context.Context, options Options) (err error) {
 
 // judgeRecords refuses a node that has lost records, and knows of no peer from which to learn them again.
 func (n *node) judgeRecords() error {
-	view := n.registry.View()
 	o := n.storeOptions(disk.ReadOnly, n.former(disk.ReadOnly), false, n.Log)
 	kept, err := manifest.Open(o.FS, o.Dir, o.Manifest)
 	if err != nil {
 		return err
 	}
 	err = kept.Found().CheckRecords(o.Manifest.Start)
-	if err == nil || n.AssumeReady || slices.ContainsFunc(view.Roster(), func(peer identity.Node) bool { return peer.Name != n.key.Name() }) {
+	if err == nil || n.AssumeReady || n.hasPeers() {
 		return nil
 	}
 	return fmt.Errorf("%w; copy the folder %s/ from any other node of the lab or, if there is none, start once with --assume-ready", err, RecordsDir)
+}
+
+func (n *node) hasPeers() bool {
+	return slices.ContainsFunc(n.registry.View().Roster(), func(peer identity.Node) bool { return peer.Name != n.key.Name() })
 }
 
 // parts are the store and the mesh that feeds it. They open and close together.
@@ -193,6 +196,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	started := time.Now()
 	options := n.storeOptions(n.FS, n.migration, n.Moved && n.reopens == 0, n.Log)
 	options.Abort, options.Widen = ctx.Done(), n.cores.widen
+	options.HasPeers = n.hasPeers
 	// A disk that takes no mark takes no claim either, and upkeep tries again.
 	if err := n.markStore(); err != nil && !disk.IsUnwritable(err) {
 		return nil, err
@@ -217,6 +221,7 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), s.Close())
 	}
 	s.FollowLab(m)
+	s.BorrowFrom(m)
 	n.gate.open(n.newAPI(s, queries, collector, m))
 	n.Log.Info("serving", "node", n.key.Name(), "version", n.Version, "api", n.settings.API, "peer", n.settings.Peer,
 		"verifier", sig.Implementation(), "claims", s.Stats().Claims, "opened_in", time.Since(started).Round(time.Millisecond))

@@ -36,7 +36,7 @@ type fullError struct{}
 func (fullError) Error() string        { return "the disk is full; " + FullRemedy }
 func (fullError) Is(target error) bool { return target == ErrUnwritable }
 
-// Failed is closed when the store finds damage, fails to flush a disk that is
+// Failed is closed when the store finds damage that it cannot mend, fails to flush a disk that is
 // neither full nor read-only, or is closed. Every call then gives ErrFailed. Close the
 // store and open it again, which rebuilds what it can, and catch up from peers.
 func (s *Store) Failed() <-chan struct{} { return s.health.failed }
@@ -130,7 +130,7 @@ func needsRebuild(err error) bool {
 
 // judgeRead takes the store out of service if err shows that it cannot be trusted.
 func (h *health) judgeRead(err error) error {
-	if needsRebuild(err) || errors.Is(err, pool.ErrDamaged) {
+	if needsRebuild(err) && !errors.Is(err, ErrMending) || errors.Is(err, pool.ErrDamaged) {
 		return h.fail(err)
 	}
 	return err

@@ -69,6 +69,7 @@ func Open(o Options) (*Store, error) {
 	if err := s.takeBackHidden(ctx); err != nil { // before anything is reclaimed
 		return nil, errors.Join(err, s.Close())
 	}
+	s.startMender(ctx)
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.stranded.wanted, func() error { s.ExpireStranded(ctx); return nil }) })
 	s.workers.Go(func() { s.scrub(ctx) })
@@ -163,7 +164,7 @@ func (s *Store) openFiles() (err error) {
 	if err := o.FS.MkdirAll(o.Dir); err != nil {
 		return err
 	}
-	if s.log, err = blocklog.Open(o.FS, filepath.Join(o.Dir, logDir), o.segmentSize); err != nil {
+	if s.log, err = blocklog.OpenToMend(o.FS, filepath.Join(o.Dir, logDir), o.segmentSize); err != nil {
 		return err
 	}
 	s.startPackingIfAllowed()
@@ -208,14 +209,14 @@ func (s *Store) assemble() error {
 	s.compactor = compact.New(compactHost{s}, compact.Parts{
 		Log: s.log, DB: s.db, Tables: indexTables, Columns: indexColumns, Ledger: s.writer.ledger, Tally: s.writer.tally, Ranges: s.ranges,
 	})
-	s.writer.compactor = s.compactor
+	s.writer.compactor, s.mender = s.compactor, s.newMender()
 	s.flushed.Store(h.Head.Claims)
 	s.checkpoints.committed.Store(h.Head.Claims)
 	s.writer.publish()
 	if h.LogSerial != s.log.Serial() {
 		return fmt.Errorf("%w: a collection was cut short", ledger.ErrInconsistent)
 	}
-	return s.readLedger(ledger.Reader.CheckLog)
+	return s.readLedger(s.checkLog)
 }
 
 func (s *Store) loadHead() (h head, tallyMeta []byte, err error) {

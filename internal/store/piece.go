@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -114,9 +115,9 @@ func (p *piece) lookUp(accepted ledger.State) error {
 		}
 		if p.from != foreign {
 			c.result.Status, c.result.Seq = Duplicate, seq
-		} else if record, err := reader.Record(seq); err != nil {
+		} else if record, err := reader.Record(seq); err != nil && !errors.Is(err, ErrMending) {
 			return err
-		} else if record.Signature == c.block.Signature {
+		} else if err == nil && record.Signature == c.block.Signature {
 			c.result.Status, c.result.Seq = Duplicate, seq
 		}
 	}

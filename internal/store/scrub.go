@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 )
 
 // scrub looks for damage in what nobody is reading, so that it is repaired
-// while peers still have sound copies. Damage takes the store out of service.
+// while peers still have sound copies.
 func (s *Store) scrub(ctx context.Context) {
 	s.scrubEvery(ctx, scrubTick, scrubRest)
 }
@@ -73,7 +74,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 				}
 				return err
 			})
-			if err != nil {
+			if err != nil && !errors.Is(err, ErrMending) {
 				return err
 			}
 		}

@@ -27,6 +27,7 @@ import (
 	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/compact"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/mend"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/ranges"
 	"tallowreach.example/echomem/internal/store/recovery"
@@ -58,6 +59,9 @@ type Options struct {
 	// KeepPlain, if set, reports whether the log must stay readable by releases that know no packed files. Once false, it stays so.
 	KeepPlain func() bool
 
+	// HasPeers, if set, reports whether the lab has another node. Damage to the log is then mended: see BorrowFrom.
+	HasPeers func() bool
+
 	// Tests shrink these to reach segment and checkpoint boundaries. 0 means the default.
 	segmentSize     int64
 	checkpointBytes int
@@ -83,6 +87,7 @@ type Store struct {
 	checkpoints  *checkpoints
 	compactor    *compact.Compactor
 	manifest     *manifest.Manifest
+	mender       *mend.Mender
 	// atOpen is what Open found.
 	atOpen recovery.Findings
 

@@ -352,30 +352,6 @@ func (s State) Knows(m Mark) (bool, error) {
 	return ours == m && s.HasMark(m.Claims), err
 }
 
-// CheckLog returns ErrInconsistent or ErrDamaged if the index was made from another log, or names a file that is
-// missing or cut short. It reads the last claim of each file.
-func (r Reader) CheckLog() error {
-	for seq := r.Next(0); seq < r.Head.Claims; {
-		first, err := r.place(seq)
-		if err != nil {
-			return err
-		}
-		end, found := r.log.FileEnd(first.position)
-		if !found {
-			return fmt.Errorf("%w: %v is missing", ErrInconsistent, first.position)
-		}
-		last, err := r.lastBefore(seq, end)
-		if err == nil {
-			err = r.checkRecord(last)
-		}
-		if err != nil {
-			return err
-		}
-		seq = r.Next(last + 1)
-	}
-	return nil
-}
-
 // lastBefore returns the last held claim that lies before a position, given one that does. Positions rise with seqs.
 func (s State) lastBefore(seq uint64, end blocklog.Position) (uint64, error) {
 	for beyond := s.Head.Claims; seq+1 < beyond; {
@@ -392,16 +368,4 @@ func (s State) lastBefore(seq uint64, end blocklog.Position) (uint64, error) {
 		beyond = middle
 	}
 	return seq, nil
-}
-
-func (r Reader) checkRecord(seq uint64) error {
-	record, err := r.Record(seq)
-	if err != nil {
-		return err
-	}
-	p, err := r.place(seq)
-	if err == nil && p.stamp != record.Stamp {
-		err = fmt.Errorf("%w: it was made from another log", ErrInconsistent)
-	}
-	return err
 }
