@@ -106,6 +106,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} met damage or a failed fsync. Check its disk."
 
+      - alert: EchomemLogDamaged
+        expr: increase(echomem_mended_claims_total[1h]) + echomem_log_damaged > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} met damage in its log. Check its disk."
+
       # One for each kind of warning in the status.
       - alert: EchomemWrongClock
         expr: echomem_warning{kind="clock"} == 1

@@ -129,6 +129,18 @@ tests:
             exp_annotations: {summary: "bad met damage or a failed fsync. Check its disk."}
   - interval: 1m
     input_series:
+      - {series: 'echomem_mended_claims_total{instance="bad"}', values: 0x30 40x30}
+      - {series: 'echomem_mended_claims_total{instance="good"}', values: 40x60}
+      - {series: 'echomem_log_damaged{instance="bad"}', values: 0x60}
+      - {series: 'echomem_log_damaged{instance="good"}', values: 0x60}
+    alert_rule_test:
+      - eval_time: 1h
+        alertname: EchomemLogDamaged
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "bad met damage in its log. Check its disk."}
+  - interval: 1m
+    input_series:
       - {series: 'echomem_agent_throttled_total{instance="bad", agent="loop"}', values: 0+50x60}
       - {series: 'echomem_agent_throttled_total{instance="bad", agent="calm"}', values: 3x60}
     alert_rule_test:

@@ -59,6 +59,7 @@ type node struct {
 	compress bool
 	// poolBytes is the budget of its pool, or 0 for the default.
 	poolBytes int64
+	hasPeers  func() bool
 }
 
 // newLab enrols nodes, and starts none.
@@ -125,7 +126,7 @@ func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
 
 func (n *node) storeOptions() store.Options {
 	kept := manifest.Options{Dir: n.dir, Start: StartOf(n.dir, n.registry.View(), n.key.Name(), false)}
-	return store.Options{Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, Manifest: kept}
+	return store.Options{Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, HasPeers: n.hasPeers, Manifest: kept}
 }
 
 func (n *node) restart(assumeReady bool) {
