@@ -107,6 +107,8 @@ type segment struct {
 	leaving atomic.Bool
 	// badHeader is set until MendHeaders has dealt with it.
 	badHeader bool
+	// skipped is set when a scan of records passes over any of its bytes.
+	skipped atomic.Bool
 	// unread is the error that the disk gave as the file was loaded.
 	unread error
 	// compressed, if set, is file. Size and offsets are still those of the plain one.

@@ -166,14 +166,14 @@ func TestPackingAndReclaimingTellTheMenderOfDamage(t *testing.T) {
 		l := open(t, fs)
 		records := writeText(t, l, 3)
 		l.SetMender(told)
-		must(t, fs.FlipBit(firstSegment, 8*records[1].Position.offset()))
+		must(t, fs.FlipBit(firstSegment, 8*records[3].Position.offset()))
 		if packs {
 			l.StartPacking()
 			packAll(t, l)
 		} else {
 			dropMost(t, l, records)
 		}
-		if !slices.Contains(*told, records[1].Position.FileStart()) {
+		if !slices.Contains(*told, records[3].Position.FileStart()) {
 			t.Errorf("packing %v: it was told of %v", packs, *told)
 		}
 	}

@@ -127,7 +127,8 @@ func (l *Log) packFiles(ctx context.Context, inputs []*segment, pace Pace) error
 
 // scanLasting is scanExcept with records that are Packed, and stay valid. It also reports whether it met damage.
 func (l *Log) scanLasting(s *segment, dead []Span, r Span, fn func(r Record, afterDamage bool) error) (damaged bool, err error) {
-	defer func() { l.noteScan(s, damaged, err) }()
+	s.skipped.Store(false)
+	defer func() { l.noteScan(s, damaged || s.skipped.Load(), err) }()
 	if s.unread != nil {
 		return false, s.unread
 	} else if s.packed != nil {

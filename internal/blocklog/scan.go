@@ -165,8 +165,9 @@ func (w *window) scan(offset, end int64, fn func(r Record, offset int64, afterDa
 				return err
 			}
 			step = prefix + r.Size()
-		} else {
+		} else if !afterDamage {
 			afterDamage = true
+			s.skipped.Store(true)
 		}
 		offset += int64(step)
 	}
