@@ -177,6 +177,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)
 - [Mending the index in place](design/mending-the-index.md)
+- [Mending the log](design/mending-the-log.md)
 - [One manifest](design/one-manifest.md)
 - [One pipeline for every way in](design/one-way-in.md)
 - [Packed claims: the codec and the log](design/packed-claims.md)
@@ -675,7 +676,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
 - [1020. A crash and a new address left a node uncovered](bugs/1020-a-crash-and-a-new-address.md)
 - [1030. No policy bounded the store](bugs/1030-no-policy-bounds-the-store.md)
-- [1031. One bad page rebuilds the whole index (open)](bugs/1031-one-bad-page-rebuilds-the-index.md)
+- [1031. One bad page rebuilds the whole index](bugs/1031-one-bad-page-rebuilds-the-index.md)
 - [1032. A dry run gave 503 in a large store](bugs/1032-a-dry-run-gives-503-at-size.md)
 - [1033. `min_count` between levels, and the first search, were slow in a large store](bugs/1033-min-count-and-first-search-at-size.md)
 - [1034. Years of records slowed every change](bugs/1034-years-of-records.md)

@@ -1,4 +1,4 @@
-# 1031. One bad page rebuilds the whole index (open)
+# 1031. One bad page rebuilds the whole index
 
 Found by a model. 4 KiB of zeros in a file of the log or of the index took the store out of service until its index had been rebuilt: 8 s at 1.5 million claims, and by estimate 10 to 35 minutes at 200 million.
 
@@ -6,4 +6,4 @@ Found by a model. 4 KiB of zeros in a file of the log or of the index took the s
 
 **Fixed for the index,** which [mends itself from parity](../design/mending-the-index.md). `TestABadPageInEveryFileOfTheIndexCostsNoRebuild` fails on the old code.
 
-**Open for the log.**
+**Fixed for the log,** which is [mended from peers](../design/mending-the-log.md): `TestABadPageOfTheLogIsMendedWhileTheNodeServes`.

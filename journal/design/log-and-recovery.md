@@ -14,7 +14,7 @@ were weighed by argument and by the crash tests (d6ab811), not by timing.
 | Patch the record in place from a peer | No rebuild. | Needs the record's id, which only the damaged bytes and an id-sorted table know; needs a path from the store to the mesh; and the peer's signature may differ. The index needs the rebuild path anyway. |
 | Pass over it, and rebuild the index | One path for all damage. | The node is out for a whole replay. |
 
-We chose the third. On replay, a record whose ancestor is gone goes to the pool like any orphan, and is appended again
+We chose the third, which is now only the way out when [mending](mending-the-log.md) fails. On replay, a record whose ancestor is gone goes to the pool like any orphan, and is appended again
 when repair brings the ancestor. The log is never rewritten, so repair needs no spare disk for it. Patching in place is
 the improvement to make if rebuilds of large stores prove common.
 
