@@ -71,6 +71,9 @@ Without them one run took 27.4 s, at 1.65. Its other two were cut off by a limit
 Both builds used nearly twice the CPU of the first table's. They had a packed log and still sent plain blocks, so a server unpacked each claim and its puller packed it again.
 In a profile of 16 nodes, their start included, packing was 53% and serving 12%. Comparing was 3%.
 
+**Sending packed frames did not win that back.** Its first build took 37.6, 24.2 and 36.8 s, run in turn with 10795ae, from before packing and receipts, which took 22.7, 18.3 and 15.6.
+A claim took 410 to 460 bytes in place of 750. That was with `-fill 3000 -orphans 0.04` and no policy.
+
 ## Not built: one list of wanted ids, and one fetcher
 
 It was to replace rival pulls. But rivals waste almost no blocks: 0.2 s of 36 in the simulation, and the worst of 200 real nodes received 3 to 8% more than the mean.
