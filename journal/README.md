@@ -700,4 +700,5 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)
 - [1520. A kill during a drop, and then an upgrade, was taken for a loss](bugs/1520-a-kill-during-a-drop-taken-for-a-loss.md)
 - [1521. A drop grew a compressed log](bugs/1521-a-drop-grew-a-compressed-log.md)
+- [1522. Expired text stays in a dictionary (open)](bugs/1522-expired-text-stays-in-a-dictionary.md)
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
