@@ -211,6 +211,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
 
+### The store
+
+- [Breaking the upgrade and the packed log](measurements/breaking-the-upgrade-and-the-packed-log.md)
+
 ## Bugs
 
 - [001: A full store that had collected stayed full](bugs/001-full-store-never-shrinks-its-index.md)
