@@ -141,6 +141,20 @@ func (h events) total(witnesses int) {
 	policy.Total, policy.Witnesses = 2*policy.Claims, witnesses
 }
 
+// expireRelay ends the lab without the relay of a finding of two, whose first clock is 1, under a total.
+func (h events) expireRelay(far history.Time) {
+	h.expireMerge(1, 5)
+	h.answerBob()
+	h.total(8)
+	h["policy"].Start, h["policy"].End = h["feed"].Start, h["feed"].Start
+	h["n0"].Claims, h["n1"].Claims, h["blocks"].Blocks = h["n0"].Claims[:2], h["n1"].Claims[:2], h["blocks"].Blocks[:2]
+	h["findings"].Findings[0].Claims = 2
+	for i := range h["agreement"].Statuses {
+		status := &h["agreement"].Statuses[i]
+		status.Claims, status.FarHorizon = 2, far.String()
+	}
+}
+
 func (h events) putBack(at history.Time) {
 	h.wipe("n1", at)
 	h["put back"] = &history.Event{Op: history.PutBack, Node: "n1", Start: at, End: at}
@@ -307,6 +321,8 @@ func TestDoctoredHistories(t *testing.T) {
 		"a horizon that keeps too few":                {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
 		"a 410 for an expired claim":                  {kept, func(h events) { h.readGone(3) }},
 		"a 410 for a claim that only a total lets go": {kept, func(h events) { h.readGone(2); h.total(8) }},
+		"a claim lost before the far horizon":         {kept, func(h events) { h.expireRelay(4) }},
+		"a pinned claim lost after the far horizon":   {checker.Survives, func(h events) { h.expireRelay(1) }},
 		"a count that a total lowers":                 {kept, func(h events) { h.secondOpinion(2); h.total(1) }},
 		"a count that falls below the witnesses":      {checker.Covers, func(h events) { h.secondOpinion(2); h.total(2) }},
 		"a 410 for a pinned claim":                    {checker.Keeps, func(h events) { h.readGone(2) }},

@@ -105,24 +105,32 @@ func (m *model) learnWholes() {
 	// A retraction that is voided later has still let the finding go meanwhile.
 	neverWithdrawn := func(c *claim) bool { return len(c.withdrawers()) == 0 && ever.mustBeValid(c) }
 	for _, f := range m.findings {
-		var origins []string
 		for _, c := range f.claims {
 			c.whole = c.everywhere < f.claims[0].expires
 			c.solid = c.firstHand && len(c.runs) == 0 && neverWithdrawn(c) && c.hasRoots(neverWithdrawn)
-			if c.whole && c.solid {
-				origins = append(origins, c.agent)
-			}
 		}
-		f.pinned = len(m.policies) > 0 && len(distinct(origins)) >= m.keepCount
+		f.pinned = len(m.policies) > 0 && f.solidOrigins() >= m.keepCount
 	}
 	for _, c := range slices.Backward(m.claims) {
-		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract || ever.spendsForGood(c)) {
+		spendsFirst := ever.spendsForGood(c) && !c.namesUsedBy(func(e *claim) bool { return len(e.retractions) > 0 })
+		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract || spendsFirst) {
 			c.lasts = min(c.lasts, c.everywhere)
 		}
 		for _, parent := range c.parents {
 			parent.lasts = min(parent.lasts, c.lasts)
 		}
 	}
+}
+
+// solidOrigins counts the witnesses of f that surely stand, and that every node held before any could go.
+func (f *finding) solidOrigins() int {
+	var origins []string
+	for _, c := range f.claims {
+		if c.whole && c.solid {
+			origins = append(origins, c.agent)
+		}
+	}
+	return len(distinct(origins))
 }
 
 // notePinned notes if the node has held enough witnesses of f for the policy to keep it: it had to, or it gave a count that shows so.
@@ -144,7 +152,7 @@ func (v view) mustReflect(c *claim) bool {
 
 // judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
 func (k *checker) judgeKept(f *finding) {
-	if k.totalled {
+	if k.totalMayHaveReached(f) {
 		k.judgeNotRaised(f)
 		return
 	}
@@ -169,7 +177,9 @@ func (k *checker) judgeKept(f *finding) {
 // judgeHorizons wants one horizon on all nodes, and returns it, or 0 if there is none.
 func (k *checker) judgeHorizons() history.Time {
 	statuses := k.agreement.Statuses
-	if slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.Horizon != statuses[0].Horizon }) {
+	if slices.ContainsFunc(statuses, func(s httpapi.Status) bool {
+		return s.Horizon != statuses[0].Horizon || s.FarHorizon != statuses[0].FarHorizon
+	}) {
 		k.fail(Converges, nil, "the nodes end with different horizons")
 	}
 	horizon := max(0, parseTime(statuses[0].Horizon))

@@ -9,6 +9,7 @@ import (
 
 // Under a policy with a total, no finding is pinned, and a count can fall. But no drop raises one, and none
 // takes a count or an open count below the policy's witnesses while the finding has a young claim.
+// The audit knows the far horizon, and holds the findings after it to the rules of a policy with no total.
 
 // learnTotals sets the witnesses.
 func (m *model) learnTotals() {
@@ -28,11 +29,42 @@ func (m *model) kept(count *int) *int {
 	return new(min(*count, m.witnesses))
 }
 
+// totalMayHaveReached reports whether a far horizon can have passed any claim of f. Only a later policy takes one back.
+func (k *checker) totalMayHaveReached(f *finding) bool {
+	far := parseTime(k.agreement.Statuses[0].FarHorizon)
+	return k.totalled && (len(k.policies) > 1 || slices.ContainsFunc(f.claims, func(c *claim) bool { return c.clock < far }))
+}
+
+// endsPinned reports whether f's count must have kept all of it until the audit.
+func (k *checker) endsPinned(f *finding) bool {
+	if !k.totalled || k.totalMayHaveReached(f) {
+		return f.pinned
+	}
+	keepCount := k.policies[0].Policy.KeepCount
+	return keepCount > 0 && f.solidOrigins() >= keepCount
+}
+
 // spendsForGood reports whether c has a key, and every node held it and a lasting retraction of it before it could go.
 func (v view) spendsForGood(c *claim) bool {
 	return c.request.Key != "" && len(c.voids) == 0 && slices.ContainsFunc(c.surelyBy, func(r *claim) bool {
 		return max(c.everywhere, r.everywhere) < c.expires && v.mustBeValid(r)
 	})
+}
+
+// names returns those that c spends if it is withdrawn.
+func (c *claim) names() []string {
+	return slices.DeleteFunc([]string{c.request.Key, c.request.Run, c.request.Report}, func(name string) bool { return name == "" })
+}
+
+// namesUsedBy reports whether each name of c is also that of an earlier statement of its origin which passes a test.
+func (c *claim) namesUsedBy(test func(*claim) bool) bool {
+	left := c.names()
+	for _, e := range c.finding.claims {
+		if e.agent == c.agent && byID(e, c) < 0 && test(e) {
+			left = slices.DeleteFunc(left, func(name string) bool { return slices.Contains(e.names(), name) })
+		}
+	}
+	return len(left) == 0
 }
 
 // mayBeOutOfReach reports whether a policy can have the node refuse c for an old ancestor.

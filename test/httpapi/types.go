@@ -157,6 +157,7 @@ type Status struct {
 	Connected     int    `json:"connected"`
 	Roster        int    `json:"roster"`
 	Horizon       string `json:"horizon,omitempty"`
+	FarHorizon    string `json:"far_horizon,omitempty"`
 	FeatureLevel  int    `json:"feature_level,omitempty"`
 	Uplink        string `json:"uplink,omitempty"`
 	SecondUplink  string `json:"second_uplink,omitempty"`
