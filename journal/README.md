@@ -210,6 +210,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Every promise, and what held it](measurements/promise-list.md)
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
+- [Two failures after the new store](measurements/two-failures-after-the-new-store.md)
 
 ### The store
 

@@ -46,9 +46,10 @@ All processes shared five cores of a busy machine, on tmpfs. The load was 150 re
 | 3 | 200 | Failed after 50. The cores were full, and the machine's host had taken a quarter of them. |
 | 4 | 100, with expiry | **Passed**, on 2.8 cores. Of 4,041 201s none was lost, there was no 202 `local`, and no healthy node refused a read. 1,054 claims expired. |
 | 5 | 200 | Ran to the end, on 4 to 5 cores. No 201 of 4,528 was lost, nor any 202 `local` of 353, and 83,803 answers covered what they said. **But healthy nodes refused 55 reads**, so the test failed. |
+| 6 | 200, with expiry | **Passed**, at 2936c04, on 32 shared cores. 800 disks were lost, no acknowledged claim was, no healthy node refused a read, and 635 claims expired. Only 2,816 claims were sent, so the load was light. |
 
-Those 55 came within 13 s, among the third replacements. Every permanent node stalled at once, about as often as ten machines started, which suggests the shared cores. That is not shown:
-**no run of 200 slots has yet passed**, and one on more cores would settle it. Nothing was refused when all died at once.
+Those 55 came within 13 s, among the third replacements. Every permanent node stalled at once, about as often as ten machines started, which suggests the shared cores. Run 6 agrees with that,
+but it is one run, on later code. Nothing was refused when all died at once.
 
 In run 4 the horizon stood still through the second replacements, and then moved on. A cut waits up to a minute while any node pulls a backlog, which is the likely cause.
 
