@@ -22,6 +22,7 @@ type plan struct {
 	sources []uint64
 	byID    hashtable.Table // positions in entries, counted from 1
 	bytes   int
+	mass    bool // as in Run
 
 	// A plan that is made from a batch also has the blocks for the pool, and the pieces that nothing later needs.
 	batch   *batch
@@ -32,6 +33,7 @@ type plan struct {
 
 // start empties the plan.
 func (p *plan) start(first uint64) {
+	p.mass = false
 	p.byID.Clear()
 	clear(p.entries)
 	clear(p.records)

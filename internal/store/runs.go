@@ -12,6 +12,8 @@ import (
 type Run struct {
 	From, To, Source uint64
 	Bytes            int
+	// Mass is set if they have left a large pool together, and so are a backlog whatever their source.
+	Mass bool
 }
 
 // rememberedRuns is the fewest of the latest runs that are kept.
@@ -33,7 +35,7 @@ func (r *runs) add(p *plan, publish func()) {
 			if len(r.latest) == 2*rememberedRuns {
 				r.latest = r.latest[:copy(r.latest, r.latest[rememberedRuns:])]
 			}
-			r.latest = append(r.latest, Run{From: seq, To: seq, Source: source})
+			r.latest = append(r.latest, Run{From: seq, To: seq, Source: source, Mass: p.mass})
 		}
 		last := &r.latest[len(r.latest)-1]
 		last.To, last.Bytes = last.To+1, last.Bytes+p.entries[i].Size

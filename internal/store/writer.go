@@ -223,6 +223,9 @@ func (c *candidate) orphan(signers Signers) pool.Orphan {
 // One release, and one read of an export or a replay, takes about this much.
 const admitBlocks, admitBytes = 2048, 1 << 20
 
+// A pool is large from when it has so many blocks until it is empty.
+const largePool = 1 << 18
+
 // released is the memory for a block that is read from the pool's log.
 type released struct {
 	waiting   pool.Waiting
@@ -285,6 +288,7 @@ func (w *writer) release() (err error) {
 			w.pool.Arrived(&c.ID)
 		}
 	}
+	p.mass = p.full() && w.pool.Size().Most >= largePool
 	if err := w.append(p); err != nil {
 		return err
 	}

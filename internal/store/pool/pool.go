@@ -230,7 +230,8 @@ func (p *Pool) Discard(ids map[claim.ID]bool) {
 
 // Size is how much waits.
 type Size struct {
-	Blocks          int
+	// Most is the most blocks that there have been since it was empty.
+	Blocks, Most    int
 	Charged, Memory int64
 }
 
@@ -238,7 +239,7 @@ type Size struct {
 func (p *Pool) Size() Size {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return Size{p.byID.Len(), p.charged, int64(p.slots) * slotBytes}
+	return Size{p.byID.Len(), int(p.slots) - 1, p.charged, int64(p.slots) * slotBytes}
 }
 
 func damaged(cause error) error {
