@@ -17,6 +17,8 @@ import (
 type Table struct {
 	cells []atomic.Uint64 // a tag and a number, or 0; at most two thirds are used
 	used  int
+	// Tight has it grow by a quarter at a time, and not double.
+	Tight bool
 }
 
 // Match reports whether the thing with a number has the key that is sought. It is asked only where the tag is right.
@@ -85,7 +87,11 @@ type Place struct {
 // Seek is Get for a key that is about to be Set.
 func (t *Table) Seek(tag uint32, match Match) Place {
 	if 3*t.used >= 2*len(t.cells) {
-		t.move(max(2*len(t.cells), leastCells))
+		more := len(t.cells)
+		if t.Tight {
+			more /= 4
+		}
+		t.move(max(len(t.cells)+more, leastCells))
 	}
 	cell, number := t.find(tag, match)
 	return Place{cell, tag, number}

@@ -64,7 +64,7 @@ func (p *lists) shrink() {
 
 func (p *lists) reset() {
 	p.chunks, p.topics, p.slots, p.free = nil, []topic{noTopic}, 1, 0
-	p.byID, p.waiting = hashtable.Table{}, hashtable.Table{}
+	p.byID, p.waiting = hashtable.Table{Tight: true}, hashtable.Table{Tight: true}
 }
 
 func (p *lists) entry(slot Slot) *entry { return &p.chunks[slot/chunkSlots][slot%chunkSlots] }
@@ -199,6 +199,7 @@ func (p *lists) drop(doomed func(*entry) bool) (dropped int) {
 	}
 	waiting := p.waiting
 	p.waiting = hashtable.New(waiting.Len())
+	p.waiting.Tight = true
 	for first := range waiting.Numbers() {
 		if first := filter(Slot(first)); first != 0 {
 			p.makeFirst(first)

@@ -75,17 +75,17 @@ func (p *Pool) Scan(from Slot, visit func(*Waiting) bool) (next Slot, err error)
 // record follows a block that a compaction moves while it is being read.
 func (p *Pool) record(reader *blocklog.Reader, slot Slot) (record blocklog.Record, ok bool, err error) {
 	for tried := blocklog.Position(0); ; {
-		at := p.position(slot)
-		switch at {
+		e := p.entryAt(slot)
+		switch e.position {
 		case 0:
 			return record, false, nil
 		case tried:
 			return record, false, damaged(err)
 		}
-		if record, err = reader.Read(at); err == nil {
+		if record, err = reader.ReadSized(e.position, int(e.size)+blocklog.RecordOverhead); err == nil {
 			return record, true, nil
 		}
-		tried = at
+		tried = e.position
 	}
 }
 
