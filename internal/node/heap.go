@@ -47,7 +47,8 @@ func limitMemory(bytes int64) {
 
 // A node that allocates faster than hurriedRate, as in catching up, would be collecting
 // all the time. It may hold half a second's worth of the excess in place of its share, up to mostInAHurry.
-const hurriedRate, mostInAHurry = 64 << 20, 64 << 20
+// That takes no heap past hurriedHeap, which with the runtime's own memory is well within a node's 256 MiB.
+const hurriedRate, mostInAHurry, hurriedHeap = 64 << 20, 64 << 20, 176 << 20
 
 // A goal is a share of what is live, and under a flood the next is set late. One that was meant for
 // a small heap would then multiply a large one, so the runtime also has a soft limit, of at least leastLimit.
@@ -67,7 +68,8 @@ func pace(last pacing) {
 	live, now := float64(max(samples[0].Value.Uint64(), 1)), pacing{at: time.Now(), ceiling: last.ceiling, total: float64(samples[1].Value.Uint64())}
 	now.rate = (last.rate + now.total - last.total) / (1 + now.at.Sub(last.at).Seconds())
 	usual := min(mostGarbage*live, leastGarbage+live/garbageShare)
-	garbage := max(usual, min(usual, leastGarbage)+min(max(now.rate-hurriedRate, 0)/2, mostInAHurry))
+	hurried := min(usual, leastGarbage) + min(max(now.rate-hurriedRate, 0)/2, mostInAHurry)
+	garbage := max(usual, min(hurried, hurriedHeap-live))
 	debug.SetGCPercent(int(100 * garbage / live))
 	limitMemory(min(last.ceiling, max(leastLimit, int64(2*(live+garbage))+int64(samples[2].Value.Uint64()))))
 	runtime.AddCleanup(new([64]byte), pace, now)
