@@ -45,7 +45,7 @@ func TestRunsGiveEachClaimOnceParentsFirstUnderItsSource(t *testing.T) {
 			packed, err := s.ReadLog(nil, run.From, run.To)
 			must(t, err)
 			ids, bytes := unpack(t, packed)
-			w.equal("the run", run, Run{uint64(len(seen)), uint64(len(seen) + len(ids)), run.Source, bytes})
+			w.equal("the run", run, Run{uint64(len(seen)), uint64(len(seen) + len(ids)), run.Source, bytes, false})
 			for _, id := range ids {
 				w.equal("it came from that source", slices.Contains(sourceOf[id], run.Source), true)
 				for _, parent := range w.byID[id].Parents {

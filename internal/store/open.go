@@ -190,7 +190,7 @@ func (s *Store) assemble() error {
 	s.pool = pool.New(s.poolLog, pool.Budget{Bytes: o.PendingBytes, BytesPerOrigin: o.PendingBytesPerAgent})
 	s.writer = &writer{
 		health: s.health, changed: s.changes.signal, log: s.log, pool: s.pool, db: s.db, signers: o.Signers,
-		generation: h.Generation, leaveOut: s.leaveOut,
+		generation: h.Generation, leaveOut: s.leaveOut, largePool: cmp.Or(o.largePool, largePool),
 	}
 	s.db.KeepFree = s.health.headroom
 	if s.writer.ledger, err = ledger.NewWriter(s.db, s.log, h.Extent); err != nil {

@@ -46,3 +46,31 @@ func TestMemoryForEachOrphan(t *testing.T) {
 	})
 	w.equal("accepted", s.Stats().Claims, uint64(n+1))
 }
+
+func TestOnlyABulkReleaseFromALargePoolIsAMass(t *testing.T) {
+	w := newWorld(t, 1, 2)
+	s := open(t, Options{Dir: t.TempDir(), Signers: w, largePool: 1500})
+	withheld := func(subject string, orphans int) *made {
+		root, relays := w.observe(0, subject), make([]*made, orphans)
+		for i := range relays {
+			relays[i] = w.relay(1, root)
+		}
+		ingest(t, s, relays...)
+		return root
+	}
+	massAfter := func(root *made) (claims int) {
+		from := s.Head()
+		ingest(t, s, root)
+		settle(t, s)
+		for _, r := range s.Runs(nil, from) {
+			if r.Mass {
+				claims += int(r.To - r.From)
+			}
+		}
+		return claims
+	}
+	many, few := withheld("many", 1600), withheld("few", 10)
+	w.equal("a few from a large pool", massAfter(few), 0)
+	w.equal("many from a large pool", massAfter(many), 1600)
+	w.equal("many from a small pool", massAfter(withheld("later", 1000)), 0)
+}

@@ -62,10 +62,11 @@ type Options struct {
 	// HasPeers, if set, reports whether the lab has another node. Damage to the log is then mended: see BorrowFrom.
 	HasPeers func() bool
 
-	// Tests shrink these to reach segment and checkpoint boundaries. 0 means the default.
+	// Tests shrink these to reach their boundaries. 0 means the default.
 	segmentSize     int64
 	checkpointBytes int
 	mostUncommitted uint64
+	largePool       int
 	// Tests start a new index at this seq, and its other columns at this offset, to reach great sizes.
 	firstSeq, firstOffset uint64
 }

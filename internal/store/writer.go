@@ -33,6 +33,7 @@ type writer struct {
 	compactor  *compact.Compactor
 	plans      [2]plan // admit's
 	releasing  plan
+	largePool  int
 	leaveOut   func() error
 	generation uint64 // the seq at which the columns' last generation ended
 
@@ -288,7 +289,7 @@ func (w *writer) release() (err error) {
 			w.pool.Arrived(&c.ID)
 		}
 	}
-	p.mass = p.full() && w.pool.Size().Most >= largePool
+	p.mass = p.full() && w.pool.Size().Most >= w.largePool
 	if err := w.append(p); err != nil {
 		return err
 	}
