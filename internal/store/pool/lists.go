@@ -8,19 +8,16 @@ import (
 	"tallowreach.example/echomem/internal/hashtable"
 )
 
-const chunkSlots = 1024
-
 // lists is the pool's memory. Each live entry is on exactly one list, that of a
 // missing parent or a ready one, unless the writer has taken it.
 type lists struct {
+	entries
 	seed    maphash.Seed
-	chunks  []*[chunkSlots]entry // in pieces, so that growing copies nothing
-	slots   Slot                 // how many have been used; slot 0 is not, so that 0 ends a list
-	byID    hashtable.Table      // of slots
-	waiting hashtable.Table      // the first slot of each list, by the tag of its missing parent
-	ready   []Slot               // lists whose parent has come
-	free    Slot
-	topics  []topic // by slot, and apart from the entries so that a search is quick
+	slots   Slot            // how many have been used; slot 0 is not, so that 0 ends a list
+	byID    hashtable.Table // of slots
+	waiting hashtable.Table // the first slot of each list, by the tag of its missing parent
+	ready   []Slot          // lists whose parent has come
+	topics  []topic         // by slot, and apart from the entries so that a search is quick
 
 	charged  int64
 	stored   int64 // bytes of live blocks
@@ -63,11 +60,9 @@ func (p *lists) shrink() {
 }
 
 func (p *lists) reset() {
-	p.chunks, p.topics, p.slots, p.free = nil, []topic{noTopic}, 1, 0
+	p.entries, p.topics, p.slots = entries{}, []topic{noTopic}, 1
 	p.byID, p.waiting = hashtable.Table{Tight: true}, hashtable.Table{Tight: true}
 }
-
-func (p *lists) entry(slot Slot) *entry { return &p.chunks[slot/chunkSlots][slot%chunkSlots] }
 
 // find returns the slot that probably holds id, or 0 if none does.
 func (p *lists) find(id *claim.ID) Slot {
@@ -97,15 +92,11 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 		n = uint32(len(p.accounts))
 		p.byOrigin[o.Origin], p.accounts = n, append(p.accounts, account{origin: o.Origin})
 	}
-	slot := p.free
-	if slot == 0 {
-		slot, p.slots, p.topics = p.slots, p.slots+1, append(p.topics, noTopic)
-	}
-	if int(slot/chunkSlots) == len(p.chunks) {
-		p.chunks = append(p.chunks, new([chunkSlots]entry))
+	slot := p.occupy()
+	if slot == p.slots {
+		p.slots, p.topics = p.slots+1, append(p.topics, noTopic)
 	}
 	e := p.entry(slot)
-	p.free = e.next
 	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, clock: o.ID.Clock(), own: ownTimeOf(o.Claim), size: uint32(o.Block.Size()), account: n}
 	p.byID.Set(p.byID.Seek(e.key.tag(), p.has(e.key)), uint32(slot))
 	p.book(e, 1)
@@ -121,7 +112,8 @@ func (p *lists) remove(slot Slot) {
 	if a := &p.accounts[e.account]; a.charged == 0 {
 		a.latest = [2]uint64{}
 	}
-	*e, p.topics[slot], p.free = entry{next: p.free}, noTopic, slot
+	p.topics[slot] = noTopic
+	p.vacate(slot)
 }
 
 func (p *lists) book(e *entry, sign int64) {
