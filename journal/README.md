@@ -104,6 +104,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Giving up on the wrong peer](design/giving-up-on-the-wrong-peer.md)
 - [Sharing out a heal by turns](design/healing-by-turns.md)
 - [Healing a long split](design/healing.md) (superseded)
+- [800,000 orphans within 256 MiB](design/memory-for-orphans.md)
 - [Named states for a pull, and one pass over the roster](design/named-states-for-pulls.md)
 - [Four old views that no node can tell](design/old-views-that-look-the-same.md)
 - [Receipts: a watermark that passes a backlog](design/receipts.md)

@@ -8,3 +8,6 @@ It now has a case, which shares the node's core with five busy loops. 61 s after
 Releasing a root's children in the order of their ids is the first thing to try. Nothing is lost meanwhile, and `TestManyOrphans` has this shape at a smaller size.
 
 At 615c9461, 189,696 were still pending after 61 s, and the node had had 15.6 s of processor: 26 µs for each claim released.
+
+At ac172b3e, 249,088 were pending after 61 s and 16.8 s of processor: 30 µs each. In a run beside it [with less garbage, siblings in order and a mass left to pulls](../design/memory-for-orphans.md), 77,056 were, after 16.2 s: 22 µs each.
+A profile from before those changes, with cores to spare, gave 44% to the release itself and 37% to the range tree. Most of the latter was scanning ids, not hashing them. The order of ids is still untried.
