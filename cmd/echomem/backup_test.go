@@ -194,7 +194,7 @@ func TestABackupCostsWhatIsNewAndChangesNoFile(t *testing.T) {
 	}
 	b.observe(3, year(2021).Add(time.Hour))
 	b.follow(client.Relay, ids[:2]...)
-	if next := b.add(); next.New != 5 || next.Bytes > 36<<10 || b.traffic.Load() > 64<<10 {
+	if next := b.add(); next.New != 5 || next.Bytes > 30<<10 || b.traffic.Load() > 64<<10 {
 		t.Errorf("for 5 claims it moved %d bytes of %d: %+v", b.traffic.Load(), whole, next)
 	}
 	now := b.files()

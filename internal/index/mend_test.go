@@ -74,6 +74,29 @@ func TestABadSectorAnywhereIsMendedAndReported(t *testing.T) {
 	})
 }
 
+// The scrubber calls only Check, and must find what no query reads.
+func TestCheckAloneMendsAFlippedBit(t *testing.T) {
+	forSeeds(t, 2, func(t *testing.T, rng *rand.Rand) {
+		sound, live := disktest.New(), newModel()
+		db := openTest(t, sound)
+		live.commitRounds(t, rng, db, 6, 60)
+		must(t, db.Close())
+		for _, path := range sound.Files(testDir) {
+			size := len(contentOf(t, sound, path))
+			for at := rng.IntN(7); at < size; at += 1 + rng.IntN(size/150+1) {
+				fs, bit := sound.Kill(), int64(8*at+rng.IntN(8))
+				must(t, fs.FlipBit(path, bit))
+				db := openTest(t, fs)
+				mends := countMends(db)
+				must(t, errors.Join(db.Check(t.Context()), db.Close()))
+				if mends.Load() != 1 {
+					t.Fatalf("bit %d of %s was reported %d times", bit, path, mends.Load())
+				}
+			}
+		}
+	})
+}
+
 func TestDamagePastMendingIsFoundAndNeverServed(t *testing.T) {
 	sound, live, rng := disktest.New(), newModel(), rand.New(rand.NewPCG(1, 2))
 	db := openTest(t, sound)

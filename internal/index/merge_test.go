@@ -84,11 +84,25 @@ func TestAbsentKeysRarelyReadTheDisk(t *testing.T) {
 }
 
 func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
+	checkRoomGivenBack(t, 40, parityBytes) // it doubles files as small as these
+	checkRoomGivenBack(t, 400, func(*DB) int64 { return 0 })
+}
+
+// parityBytes counts what is in the files and in the manifest. No merge may be running.
+func parityBytes(db *DB) (n int64) {
+	for _, f := range db.files {
+		w := f.written.Load()
+		n += w.sizeOnDisk() - w.Size + int64(len(w.Parity))
+	}
+	return n
+}
+
+func checkRoomGivenBack(t *testing.T, size uint64, uncounted func(*DB) int64) {
 	fs, rng := disktest.New(), rand.New(rand.NewPCG(4, 4))
 	db := openTest(t, fs)
-	const claims, size, dropped = 3000, 400, 2700
+	const claims, dropped = 3000, 2700
 	dead := func(n uint64) bool { return n < dropped && n%50 != 0 }
-	rows := randomBytes(rng, claims*size)
+	rows := randomBytes(rng, int(claims*size))
 	for n := range uint64(claims) {
 		db.Table("rising").Put(binary.BigEndian.AppendUint64(nil, n), rows[n*size:][:size])
 		db.Column("rows").Append(rows[n*size:][:size])
@@ -97,7 +111,7 @@ func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
 		}
 	}
 	db.merges.Wait()
-	before, old := fs.Used(), db.Snapshot()
+	before, old := fs.Used()-uncounted(db), db.Snapshot()
 	for n := uint64(0); n < dropped; n += 50 {
 		db.Column("rows").Carry(rows[n*size:][:size], n*size, n)
 	}
@@ -107,8 +121,9 @@ func TestASieveAndADroppedPrefixGiveTheirRoomBackAndKeepTheRest(t *testing.T) {
 	must(t, compareColumn(rng, old.Column("rows"), rows))
 	old.Release()
 	must(t, db.Close())
-	if fs.Used() > before/5 {
-		t.Errorf("%d bytes are left of %d", fs.Used(), before)
+	left := fs.Used() - uncounted(db)
+	if left > before/5 {
+		t.Errorf("%d bytes are left of %d", left, before)
 	}
 	db = openTest(t, fs.Crash(nil))
 	for n := range uint64(claims) {
