@@ -21,6 +21,7 @@ And it hashes to the saved place with this host name, path and network card, whi
 | 2 | This volume is a copy. It ran once in another container, with the same `peer`, caught up, and was killed. The original runs on, cut off, and takes claims. | Do not. |
 
 1a5a7f9 leaves the same in both folders: trusted, this mounting, place P, address A, announced A. Only the peers' health reports can differ, and those are in memory.
-If the peers that met the copy have restarted, as all do in an upgrade, they hold the original's report or none, as in the first history. So no report proves the first.
+If the peers that met the copy have restarted together, they hold the original's report or none, as in the first history. So no report proves the first,
+and [neither epochs nor uptimes](../measurements/checking-the-changed-tests.md#the-two-limits) prove that they have not.
 
 **Remedy.** Stop the old program cleanly, or run the new one once with `--moved`. `TestAKilledNodeThatIsUpgradedInANewPlaceNeedsTheOperatorsWord` holds the answer and the remedy.
