@@ -220,6 +220,34 @@ func TestABackupAndARestorePassAProxysLimit(t *testing.T) {
 	}
 }
 
+// expireAllBut sets the smallest policy, and waits until so many claims are left.
+func (b *backedUp) expireAllBut(left uint64) {
+	retain := exec.Command("echomem", "retain", "--claims", "1", "--step", "1s", "--now", "--yes", "--authority", filepath.Join(b.lab.Dir, "authority.key"))
+	retain.Env = mcpProcess(b.processes[0], 0).Env
+	must(b.T, retain.Run())
+	for deadline := time.Now().Add(scriptWait); b.status().Claims != left && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestForgettingKeepsTheLastSoundSnapshot(t *testing.T) {
+	b := newBackedUp(t)
+	ids := b.observe(100, year(2021))
+	b.follow(client.Relay, ids[7])
+	b.add()
+	earlier := b.files()
+	b.expireAllBut(2)
+	b.add() // moves the survivors to a new pack
+	folder := b.damage(func(path string) bool { return strings.Contains(path, "/packs/") && earlier[path].IsZero() })
+	if gone, err := folder.Forget(t.Context(), time.Now()); err == nil || gone.Bytes > 0 {
+		t.Errorf("with its newest snapshot damaged it forgot %+v", gone)
+	}
+	b.wipe()
+	if r := b.restore(folder, false); !r.Whole {
+		t.Errorf("it restored %+v", r)
+	}
+}
+
 func TestForgettingFreesWhatHasExpiredAndKeepsTheSurvivors(t *testing.T) {
 	b := newBackedUp(t)
 	ids := b.observe(3000, year(2021))
@@ -227,12 +255,7 @@ func TestForgettingFreesWhatHasExpiredAndKeepsTheSurvivors(t *testing.T) {
 	b.follow(client.Relay, ids[7], ids[2000])
 	b.follow(client.Retract, ids[1000])
 	b.add()
-	retain := exec.Command("echomem", "retain", "--claims", "1", "--step", "1s", "--now", "--yes", "--authority", filepath.Join(b.lab.Dir, "authority.key"))
-	retain.Env = mcpProcess(b.processes[0], 0).Env
-	must(t, retain.Run())
-	for deadline := time.Now().Add(scriptWait); b.status().Claims != 6 && time.Now().Before(deadline); {
-		time.Sleep(20 * time.Millisecond)
-	}
+	b.expireAllBut(6)
 	// The three old survivors now lie in a later pack than their children.
 	if thinned := b.add(); thinned.Claims != 6 || thinned.New != 3 || thinned.Lacking != 0 {
 		t.Fatalf("after the drop: %+v", thinned)

@@ -88,20 +88,49 @@ func (f *Folder) Check(ctx context.Context, progress Progress) (checked Checked,
 			return errNoSnapshot
 		}
 		checked.Snapshots = len(files)
-		var readers errgroup.Group
-		readers.SetLimit(min(runtime.GOMAXPROCS(0), mostWorkers))
-		for file := range s.files {
-			readers.Go(func() error {
-				if ctx.Err() == nil {
-					check(file, len(s.files))
-				}
-				return ctx.Err()
-			})
-		}
-		return readers.Wait()
+		return s.eachFile(ctx, func(file string) error {
+			check(file, len(s.files))
+			return nil
+		})
 	})
 	checked.Damaged = len(f.damaged)
 	return checked, err
+}
+
+// eachFile calls fn with the survey's files, several at once, until it fails.
+func (s *survey) eachFile(ctx context.Context, fn func(file string) error) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(min(runtime.GOMAXPROCS(0), mostWorkers))
+	for file := range s.files {
+		readers.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return fn(file)
+		})
+	}
+	return readers.Wait()
+}
+
+// soundNewest reads all of the newest snapshot, if there is one, and returns its file. Runs go on meanwhile.
+func (f *Folder) soundNewest(ctx context.Context) (newest string, err error) {
+	err = f.withSnapshots(ctx, false, func(files []string) error {
+		if len(files) == 0 {
+			return nil
+		}
+		newest = files[len(files)-1]
+		s, err := f.survey(ctx, []string{newest})
+		if err != nil {
+			return err
+		}
+		return s.eachFile(ctx, func(file string) error {
+			if _, err := f.read(file); err != nil {
+				return errors.New("nothing was deleted, since the newest snapshot is damaged and an older one may have its claims; run --repair first")
+			}
+			return nil
+		})
+	})
+	return newest, err
 }
 
 // mendCopies writes again each damaged file that has a sound twin.
@@ -129,7 +158,12 @@ type Forgotten struct {
 
 // Forget deletes old snapshots, and then every file that no other needs. It keeps the last one from before a time
 // whose node lacked nothing, and all that follow. So the lab can still be restored as it was at that time.
+// It always keeps one that it has just read whole.
 func (f *Folder) Forget(ctx context.Context, before time.Time) (forgotten Forgotten, err error) {
+	sound, err := f.soundNewest(ctx)
+	if err != nil {
+		return forgotten, err
+	}
 	remove := func(files []string) error {
 		for _, file := range files {
 			freed, err := f.remove(file)
@@ -141,7 +175,7 @@ func (f *Folder) Forget(ctx context.Context, before time.Time) (forgotten Forgot
 		return f.sync()
 	}
 	err = f.withSnapshots(ctx, true, func(files []string) error {
-		first := f.firstToKeep(files, before)
+		first := f.firstToKeep(files[:slices.Index(files, sound)+1], before)
 		kept, err := f.survey(ctx, files[first:])
 		if err != nil {
 			return err

@@ -1,0 +1,12 @@
+# 1580: A forget deletes the last sound snapshot
+
+A model found this by reading, and showed it on a real node.
+
+**What went wrong.** `backup --forget-older-than` read the snapshots and trees that would stay, but none of their packs. After a drop, a run moves the
+survivors to a new pack. With one bit of that pack flipped, the older snapshot still had the old survivors. The forget deleted it and exited 0, and a restore then gave 0 of 22 claims.
+The manual's order, forget and then check, would have named the damage just too late.
+
+**The fix.** A forget first reads all of the newest snapshot, and deletes nothing if that is damaged. It always keeps the one that it has read.
+So it now costs about as much as a `--check`. It reads under the shared lock, so runs go on. The test is `TestForgettingKeepsTheLastSoundSnapshot`.
+
+**Not chosen.** To require every kept snapshot to be sound would stop `30d` from freeing anything for 30 days after one bad bit, since `--repair` mends only the newest.
