@@ -2,10 +2,8 @@ package pack
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/klauspost/compress/huff0"
@@ -17,13 +15,13 @@ const (
 	// FullSample is the bytes of payloads that give the largest dictionary, of 2 MiB. Half of that gives half the size, and 4% more bytes a claim.
 	FullSample = 16 << 20
 
-	// A dictionary's text is pieces of a sample's, up to a share of it and up to a size.
-	pieceSize, textShare, fullText = 256, 6, mostContent - 4<<10
+	// A dictionary's text is a sample's repeats, up to a share of it and up to a size.
+	textShare, fullText = 6, mostContent - 4<<10
 	// One claim in heldOut gives no text, so that the tables fit claims which the dictionary has not seen.
 	heldOut = 8
 )
 
-// Train makes a dictionary from a sample of claims, the newest last. A FullSample takes about 0.5 s.
+// Train makes a dictionary from a sample of claims, the newest last. A FullSample takes about 1.5 s.
 func Train(sample []claim.Block) *Dictionary {
 	sightings := map[uint64]int{}
 	isCommon := func(noise []byte) bool {
@@ -34,6 +32,7 @@ func Train(sample []claim.Block) *Dictionary {
 	var c content
 	var text []byte
 	var spans []span
+	bounds := []int{0}
 	for i, block := range sample {
 		spans = appendNoise(spans[:0], block.Payload)
 		if len(spans) > 0 {
@@ -41,9 +40,10 @@ func Train(sample []claim.Block) *Dictionary {
 		}
 		if i%heldOut != 0 {
 			text, _ = separate(text, nil, block.Payload, slices.DeleteFunc(spans, func(s span) bool { return isCommon(block.Payload[s.from:s.to]) }), c.time)
+			bounds = append(bounds, len(text))
 		}
 	}
-	c.known = cover(text, min(len(text)/textShare, fullText)/pieceSize)
+	c.known = cover(text, bounds, min(len(text)/textShare, fullText))
 	c.fitTables(sample)
 	d, err := ParseDictionary(c.stored())
 	if err != nil {
@@ -91,49 +91,4 @@ func huffmanFor(literals []byte) []byte {
 		}
 		taken = append(taken, bytes.Repeat([]byte{' '}, len(taken)/16)...)
 	}
-}
-
-// cover picks up to so many pieces of a text, the best last, as zstd's FastCover does. From each of as many stretches
-// it takes the piece whose strings of 8 bytes are commonest, among those that no other piece has.
-func cover(text []byte, stretches int) (picked []byte) {
-	const hashBits, shuffle = 21, 8209 // a prime above any number of stretches
-	if stretches == 0 {
-		return nil
-	}
-	worths := make([]uint16, 1<<hashBits)
-	worthOf := func(at int) *uint16 { return &worths[binary.LittleEndian.Uint64(text[at:])*multiplier>>(64-hashBits)] }
-	for at := range len(text) - 8 {
-		if count := worthOf(at); *count < math.MaxUint16 {
-			*count++
-		}
-	}
-	for i, count := range worths {
-		worths[i] = uint16(16 * math.Sqrt(float64(max(count, 1)-1)))
-	}
-	type piece struct{ at, worth int }
-	var pieces []piece
-	sums := make([]int, (len(text)-8)/stretches+1) // of the worths before each place of a stretch
-	for k := range stretches {
-		from, best := k*shuffle%stretches*(len(sums)-1), piece{}
-		for i := 1; i < len(sums); i++ {
-			sums[i] = sums[i-1] + int(*worthOf(from + i - 1))
-		}
-		for i := range len(sums) - pieceSize {
-			if worth := sums[i+pieceSize] - sums[i]; worth > best.worth {
-				best = piece{from + i, worth}
-			}
-		}
-		if best.worth == 0 {
-			continue
-		}
-		pieces = append(pieces, best)
-		for i := range pieceSize - 7 {
-			*worthOf(best.at + i) = 0
-		}
-	}
-	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.worth, b.worth) })
-	for _, p := range pieces {
-		picked = append(picked, text[p.at:][:pieceSize]...)
-	}
-	return picked
 }
