@@ -53,30 +53,45 @@ func (e *encoder) parse(payload []byte) bool {
 			}
 			m = later
 		}
-		e.take(m, written)
+		e.take(m)
 		at, written = m.at+m.length, m.at+m.length
+	}
+	written = e.start
+	for _, m := range e.copies {
+		e.literals, written = append(e.literals, e.text[written:m.at]...), m.at+m.length
 	}
 	e.literals = append(e.literals, e.text[written:]...)
 	return true
 }
 
-// take adds a copy, which it first extends backwards as far as a place.
-func (e *encoder) take(m match, written int) {
+// take adds a copy, which it first extends backwards. It replaces any that this leaves too short to pay.
+func (e *encoder) take(m match) {
 	source, first := e.text, 0
 	if m.known {
 		source = e.known
 	} else if m.from >= e.earliest {
 		first = e.earliest
 	}
-	for m.at > written && m.from > first && source[m.from-1] == e.text[m.at-1] {
-		m.at, m.from, m.length = m.at-1, m.from-1, m.length+1
+	reach := m.at - commonSuffix(source[first:m.from], e.text[e.start:m.at])
+	for n := len(e.copies); n > 0 && reach < e.copies[n-1].at+leastCopy-1; n-- {
+		e.copies = e.copies[:n-1]
 	}
+	back := m.at - max(reach, e.copied())
+	m.at, m.from, m.length = m.at-back, m.from-back, m.length+back
 	if !m.known {
 		e.earliest = min(e.earliest, m.from)
 	} else if m.from-m.at != e.shifts[0] {
 		e.shifts = [2]int{m.from - m.at, e.shifts[0]}
 	}
-	e.literals, e.copies = append(e.literals, e.text[written:m.at]...), append(e.copies, m)
+	e.copies = append(e.copies, m)
+}
+
+// copied returns where the last copy ends.
+func (e *encoder) copied() int {
+	if n := len(e.copies); n > 0 {
+		return e.copies[n-1].at + e.copies[n-1].length
+	}
+	return e.start
 }
 
 // number turns the copies into sequences, for a decoder that has the dictionary and then the text from a place on.

@@ -12,14 +12,15 @@ import (
 )
 
 const (
-	// FullSample is the bytes of payloads that give the largest dictionary, of 2 MiB. Half of that gives half the size, and 4% more bytes a claim.
+	// FullSample is the bytes of payloads that give the largest dictionary, of up to 2 MiB. Half of that gives half the size, and 5% more bytes a claim.
 	FullSample = 16 << 20
 
 	// A dictionary's text is a sample's repeats, up to a share of it and up to a size.
 	textShare, fullText = 6, mostContent - 4<<10
-	// One claim in heldOut gives no text, so that the tables fit claims which the dictionary has not seen.
-	heldOut = 8
 )
+
+// One claim in heldOut gives no text, so that the tables fit claims which the dictionary has not seen. A few hundred are enough.
+func heldOut(sample []claim.Block) int { return max(8, len(sample)/400) }
 
 // Train makes a dictionary from a sample of claims, the newest last. A FullSample takes about 1.5 s.
 func Train(sample []claim.Block) *Dictionary {
@@ -38,7 +39,7 @@ func Train(sample []claim.Block) *Dictionary {
 		if len(spans) > 0 {
 			c.time = binary.BigEndian.Uint64(block.Payload[timeAt:])
 		}
-		if i%heldOut != 0 {
+		if i%heldOut(sample) != 0 {
 			text, _ = separate(text, nil, block.Payload, slices.DeleteFunc(spans, func(s span) bool { return isCommon(block.Payload[s.from:s.to]) }), c.time)
 			bounds = append(bounds, len(text))
 		}
@@ -57,7 +58,7 @@ func (c *content) fitTables(sample []claim.Block) {
 	e := encoder{index: &index{content: *c, grams: gramsOf(c.known)}, effort: Thorough}
 	var counts [len(numbers)][64]int
 	var literals []byte
-	for i := 0; i < len(sample); i += heldOut {
+	for i := 0; i < len(sample); i += heldOut(sample) {
 		e.text = e.text[:0]
 		e.parse(sample[i].Payload)
 		e.number(0)
