@@ -173,6 +173,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Making ingest cheap](design/cheap-ingest.md)
 - [Reads on a store far larger than memory](design/cold-reads.md)
 - [A compressed log](design/compressed-log.md) (superseded)
+- [Dictionaries of repeats](design/dictionaries-of-repeats.md)
 - [Flushing the log](design/flushing-the-log.md)
 - [A full store](design/full-store.md)
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
@@ -707,6 +708,6 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)
 - [1520. A kill during a drop, and then an upgrade, was taken for a loss](bugs/1520-a-kill-during-a-drop-taken-for-a-loss.md)
 - [1521. A drop grew a compressed log](bugs/1521-a-drop-grew-a-compressed-log.md)
-- [1522. Expired text stays in a dictionary (open)](bugs/1522-expired-text-stays-in-a-dictionary.md)
+- [1522. Expired text stays in a dictionary](bugs/1522-expired-text-stays-in-a-dictionary.md)
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)

@@ -1,10 +1,10 @@
-# 1522. Expired text stays in a dictionary (open)
+# 1522. Expired text stays in a dictionary
 
 The [threat model](../../docs/threat-model.md) says that a claim's bytes stay until it has expired and its file is rewritten. A model that tested the packed log published 9,000 claims,
 of which 2,648 were old and had a password each. A policy dropped those. 432 of the passwords were still whole in each node's dictionary, where `zstd -dc` shows them, and a restart changed nothing.
 0.3.0 left none in the files that it rewrote.
 
-A dictionary is pieces of 256 bytes from a sample of claims. It is replaced only if a file loses over half, and otherwise stays until the last claim that uses it has gone, which may be never.
+A dictionary was pieces of 256 bytes from a sample of claims. It is replaced only if a file loses over half, and otherwise stays until the last claim that uses it has gone, which may be never.
 By reading, it also goes to each new node and into backups. A dictionary has at most 2 MiB, so the share of text that is caught falls as a store grows.
 
-Case: `test/open/long/1522-expired-text-stays-in-a-dictionary.py`.
+Fixed by [keeping only what three claims repeat](../design/dictionaries-of-repeats.md), which also says what can remain. Test: `TestADictionaryHoldsNothingThatOnlyTwoClaimsSaid`.

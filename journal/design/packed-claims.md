@@ -1,5 +1,7 @@
 # Packed claims: the codec and the log
 
+> How a dictionary's text is chosen has since changed: see [Dictionaries of repeats](dictionaries-of-repeats.md).
+
 ## The problem
 
 A claim took 730 to 950 bytes of log, and at 200 million claims a node's disk cost far more than its CPU. The `compress` setting left 0.57 of that,

@@ -70,7 +70,7 @@ func (w *world) leaves() []*node {
 }
 
 // packsWith runs the lab, and fails unless all that the first tree brings its leaves has one dictionary. What the second
-// root sends when the first is late may be plain.
+// root sends when the first is late may be plain, and so may a parent's own claim, which it can send from its log.
 func (w *world) packsWith(number int) {
 	w.t.Helper()
 	from, with, all := int32(len(w.claims)), 0, 0
@@ -79,6 +79,9 @@ func (w *world) packsWith(number int) {
 		for _, run := range n.store.runs {
 			for _, c := range n.store.log[run.From:run.To] {
 				if c < from || n.uplink() == nil || run.Source != n.uplink().process {
+					continue
+				}
+				if by := w.claims[c].publisher; by.process == run.Source && by.store.frames[c].Dictionary == nil {
 					continue
 				}
 				all++

@@ -1,0 +1,45 @@
+# Dictionaries of repeats
+
+## The problem
+
+A [dictionary](packed-claims.md) was pieces of 256 bytes from a sample of claims. A piece was chosen for its common strings, and brought along whatever stood between them,
+so [expired passwords stayed on the disk](../bugs/1522-expired-text-stays-in-a-dictionary.md). Packing everything again at each drop would cost hours in a large store, and would not reach backups.
+
+## The rule
+
+A dictionary's text is only *repeats*: stretches of 8 bytes or more that stand whole in three claims of the sample. A hash table finds the candidates, and the bytes are then compared.
+Repeats are sorted by worth, so their order does not tell what stood beside what. Asking only that each 8 bytes be common would have let through a sentence of common words.
+
+What can remain after expiry is text that three or more claims had, until the last claim packed with that dictionary has gone. A secret that was published three times is such text,
+and so is the beginning that three secrets share. Withholding erases nothing, and the trainer does not know of it, so the same holds for withheld claims.
+
+The bug's case looked for `password=` and any 20 hex digits, and still found 1 to 7. Checked against the passwords that had been published, none was real, with three or eight tenths of the claims expired.
+
+## Bytes
+
+Bytes a claim in frames, on the 10,000 claims after the sample, whose size in MiB is in brackets. *Real* is `load`'s traffic with paragraphs of changelogs and source comments as bodies.
+
+| | Words (8) | Words (16) | Mix (8) | Mix (16) | Real (16) |
+| --- | --- | --- | --- | --- | --- |
+| Pieces of 256 bytes | 305.4 | 273.7 | 300.7 | 287.7 | 252.6 |
+| Repeats | 318.2 | | 308.9 | 293.1 | 254.2 |
+| A copy that extends backwards replaces the short ones before it | 317.2 | | | 288.8 | 253.0 |
+| About 400 claims are held out for the tables, not an eighth | 311.5 | 266.9 | 303.0 | 286.6 | 251.8 |
+| The stored dictionary, KiB, before and after | 388, 372 | 779, 734 | 374, 240 | 744, 506 | 798, 678 |
+
+The format and the decoder are unchanged. A claim of the mix has 35.7 copies to unpack, where it had 37.3. Training is four to six times dearer: 1.6 to 2.4 s for a full sample on a busy machine.
+
+Tried on the mix, and not taken:
+
+| Change | Gain |
+| --- | --- |
+| The commonest copies again at the dictionary's end, where offsets are short. I had expected 5 to 8. | -0.9 |
+| Other costs for literals and offsets in the parser, on top of that | 0.5 at most |
+| Looking up the string across a copy's end, for a longer copy | 1.2, for one more look-up a copy |
+| A table four times as large for finding repeats | 0.8 |
+| Taking repeats in order of worth, not length | 0.9, for another pass |
+
+The aim of 280 bytes of log on the mix is still missed. With a fresh dictionary a claim has 64 bytes of signature, 64 of parents, hashes and times, 36 of literals, 118 of copies and about 5 of sizes.
+A copy takes 26 bits. The log adds the dictionaries, and what is lost as the vocabulary drifts between renewals. Leaving out zstd's fixed header bytes would gain about 2, by estimate.
+
+Topic: The store
