@@ -193,6 +193,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ## Measurements
 
 - [An outside test of ephemeral nodes and totals](measurements/an-outside-test-of-fleets-and-totals.md)
+- [Trying to break backups and the mending of the log](measurements/trying-to-break-backups-and-mending.md)
 
 ### Measuring speed
 
