@@ -13,7 +13,10 @@ import (
 // several times what the log holds, or leastRenewal, or in a large log its size. So 200 million claims have at most about 30.
 const leastSample, leastRenewal = 256 << 10, 48 << 20
 
-func (l *Log) renewalBytes() int64 { return max(min(6*l.renewedAt.Load(), leastRenewal), l.Bytes()) }
+// renewalBytes goes by the size that the log will have once it is packed, or one that has fallen behind would seldom renew.
+func (l *Log) renewalBytes() int64 {
+	return max(min(6*l.renewedAt.Load(), leastRenewal), min(l.Bytes(), l.PlainBytes()/3))
+}
 
 // resumeDictionary goes on with the last one that the files began to use.
 func (l *Log) resumeDictionary() {

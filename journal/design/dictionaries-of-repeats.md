@@ -42,4 +42,11 @@ Tried on the mix, and not taken:
 The aim of 280 bytes of log on the mix is still missed. With a fresh dictionary a claim has 64 bytes of signature, 64 of parents, hashes and times, 36 of literals, 118 of copies and about 5 of sizes.
 A copy takes 26 bits. The log adds the dictionaries, and what is lost as the vocabulary drifts between renewals. Leaving out zstd's fixed header bytes would gain about 2, by estimate.
 
+## In the log
+
+With `bench/anatomy`, one run each, 300,000 claims take 309 bytes each on the mix and on words, where they took 306 and 307. A million of the mix, on one core, take 313.6, against 314.0 with pieces.
+
+Those runs showed a mistake in renewal. It waited for as many bytes as the log had on the disk, so a log that had fallen behind with packing, and was mostly plain, waited up to three times too long.
+It now goes by at most a third of the plain size. The million then had four dictionaries, not two, and took 307.4.
+
 Topic: The store
