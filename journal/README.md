@@ -186,6 +186,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Packed claims: the wire](design/packed-wire.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
+- [Sealed segments: the rival to packed claims](design/sealed-segments.md)
 - [Search that ingest does not pay for](design/searching.md)
 - [The calls that were slower than in the release](design/slower-reads.md)
 - [Stored search filters, and a list for each count](design/stored-search-filters.md)
