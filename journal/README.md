@@ -206,6 +206,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
+- [What packing costs](measurements/what-packing-costs.md)
 - [What `verify` costs](measurements/what-verify-costs.md)
 
 ### Reviews and whole-lab checks
