@@ -23,6 +23,7 @@ before them (the book takes its phrases from up to 8 MiB of that). Every block c
 | The same, worst | 73 / 977 | 93 / 1,047 | 48 / 1,011 | 119 / 975 | 95 / 1,068 |
 
 - Times are a thread's CPU: medians of four segments, taken in turn, in one run on a busy machine. Single segments were up to 40% off. On the mix, packing took 31 to 37 and 9 to 11.
+- With [dictionaries of repeats](dictionaries-of-repeats.md), a second run of the mix gave 300 / 279 bytes. Both codecs were about a quarter slower in it: 45 / 13 µs to pack, and 4.7 / 2.6 to unpack.
 - Both logs are in memory, so reads and losses are counted from the bytes that each claim needs. The index's reads come on top. A sealed claim takes 9 reads at p99 and up to 178, for its parents' ids. A lost page of ids hides their children too.
 - The sealed ids take 34.8 bytes. They would replace 38.2 of [the index's 119.3](an-index-of-119-bytes.md), and need a lookup table, which a prototype sized at 4.9.
 - Packed frames are all full, as after packing in the background. A sealed scan has all ids in memory, and sealing starts from decoded claims whose parents have been looked up. Learning is not timed.
