@@ -34,21 +34,34 @@ So they show what is large and what is small in a starved lab. They do not divid
 | The index's commits, with their compression | 1.9 | 1.5 |
 | The manifest's notes | 0.7 | 0.6 |
 
-The two labs received 1.13 and 0.97 bytes for a block's byte, where a packed wire gives about 0.5. So most of their claims came plain.
+The two labs received 1.13 and 0.97 bytes for a block's byte, where a packed wire gives about 0.5. So many claims came plain, or twice.
+In three more runs of 12 nodes, background packing was 5.6, 19.0 and 8.2% and unpacking 10.3, 8.9 and 8.6%. These two are the large parts, and the first varies widely.
 
-- **A claim that comes plain is packed by every node.** That is the largest cause. The first root stops packing when it is starved or the lab is strained. That saves one node
-  the work, and soon gives it to all of them, just when they are short of time. A new lab's claims also go plain until its first dictionary has gone round, which weighs on any run of 30 s.
+- **A claim that comes plain is packed by every node.** That is most of the background's work, and falls on nodes that are already short of time.
+  A new lab's claims go plain until its first dictionary has gone round, which weighs on any run of 30 s.
 - **Unpacking is copying, not setting up.** Over four fifths of `pack.Decode` is inside the library's decoding of the block. Over two fifths is `memmove` there, probably misses of the cache in the dictionary.
 - **Wrong guesses:** that each node's making dictionaries, claims unpacked twice, the decoder's set-up, the encoders' indexes, the manifest or the index's compression was a large part. Each is under 2%.
 
 One more cause was found by reading, and is not measured. Background packing is held to a fifth of a core unless the process has four processors or more. But a quiet node is given all its
 processors before it tries a dictionary, and keeps them while it uses half a core. So packing can lift its own limit. Every node ends a file at about the same moment, and 100 of them share 32 cores, which may explain the later 201s.
 
+## One change tried, which gained nothing
+
+The first root stops packing when it is starved or the lab is strained, which seemed to be why claims came plain. So it was made to go on. Three runs each of 12 nodes, alternately, on the same busy machine:
+
+| | As it is | The root goes on |
+| --- | --- | --- |
+| Bytes received for a block's byte | 0.75, 0.85, 0.98 | 0.90, 0.87, 0.94 |
+| CPU a claim a node, µs | 91, 92, 105 | 95, 96, 102 |
+| Background packing, % | 5.6, 19.0, 8.2 | 6.7, 15.4, 9.9 |
+
+It was not kept. The plain claims probably come by [the other ways](../design/packed-wire.md#what-still-goes-plain), such as the second root and the pools.
+
 ## What is left
 
-Nothing has been gained yet: no change has come of this profile. In order of likely gain:
+All of the cost. In order of likely gain:
 
-1. Let the first root go on packing in a strained lab, unless it is itself what holds the lab up. This needs measuring under a flood.
+1. Count the claims that come plain by each way, on a quiet machine, and pack those of the largest.
 2. Put off background packing while the lab is strained, as during a backlog. Keep it to a fifth of a core until it has fallen behind, and have nodes start at different moments.
 3. Measure a lab that already has a dictionary (`--preload`), for minutes, to part the cost of a new lab from the lasting one.
 4. Unpacking alone took [3.6 µs on a quiet core](../design/packed-claims.md), so the aim needs a faster decoder too. The library does not use its assembly with a dictionary.
