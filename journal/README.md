@@ -212,12 +212,12 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Reviews and whole-lab checks
 
 - [Reading the design as a newcomer](measurements/design-review.md)
+- [Failures after the new store](measurements/failures-after-the-new-store.md)
 - [The last check](measurements/final-check.md)
 - [A newcomer's first days](measurements/first-days.md)
 - [Every promise, and what held it](measurements/promise-list.md)
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
-- [Two failures after the new store](measurements/two-failures-after-the-new-store.md)
 
 ### The store
 

@@ -177,6 +177,9 @@ func TestTwoRootsThatCannotMarkAreLeft(t *testing.T) {
 	for _, n := range w.all {
 		if !slices.Contains(roots, n) {
 			atMost(t, "the nodes that do cut", w.nodes-2, n.status().Connected)
+			if n.status().Uplinks[0] != "" && slices.Contains(roots, n.uplink()) {
+				t.Errorf("rank %d still follows a root that is at an earlier cut", n.rank)
+			}
 		}
 	}
 }

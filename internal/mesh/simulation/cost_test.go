@@ -160,7 +160,7 @@ func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
 		return message
 	}
 	w.run(6 * time.Second)
-	atMost(t, "waves passed on in 6 s", waves, 42)
+	atMost(t, "waves passed on in 6 s", waves, 38)
 }
 
 func TestAnIdleLeafWakesOnlyForItsUplinks(t *testing.T) {

@@ -207,7 +207,7 @@ func TestAPullThatBringsNothingIsLeftForAnother(t *testing.T) {
 	for _, claims := range backlogs {
 		w, n := pullingFrom(t, claims, func(*wire.Supply) wire.Message { return &wire.Records{} })
 		chatter, _ := wire.Append(nil, &wire.Records{}, nil)
-		w.within(60*time.Second, "filled", func() error {
+		w.within(35*time.Second, "filled", func() error {
 			for _, id := range slices.Sorted(maps.Keys(w.all[0].ends)) {
 				if e := w.all[0].ends[id]; e.other != nil && e.other.node == n {
 					e.send(chatter)
