@@ -14,6 +14,27 @@ A model that tested the product ran this on four cores of a busy machine, once:
 That is about 125 bytes for each claim ever taken in, so the index gave back next to nothing. At rest the disk was 3.3 times a refilled node's.
 
 At `-rate 2500`, on a slightly earlier commit, the index stayed at 14 to 24 MB for 600,000 claims. It grew to 64 once other work took the cores, and at rest the disk was 0.88 times a refilled node's.
-So whatever gives the index's room back probably never ends before the next drop. That is not shown. The whole store turns over here in 20 s, which no real lab's does.
+The whole store turns over here in 20 s, which no real lab's does.
 
 The case is `test/open/long/1541-the-index-outgrows-a-total.py`. In its one run the index went from 21 to 46 MB, and its largest files were all runs.
+
+## The cause, and a partial fix
+
+A reclaim rests four fifths of the time, and a drop stops it. The next began again with the log, to which that drop had given new work.
+In a traced run, 45 of 52 reclaims were stopped, 40 of them before they had come to the index.
+
+Now a reclaim that follows a stopped one does not rest, and every other one starts with the index, unless the disk is short of room.
+`TestTheIndexLevelsOffThoughEveryReclaimIsStoppedInTheLog` tests that order. The old code kept 4,500 rows there for 500 claims.
+
+These are runs of the case's load on five shared cores. The machine's load average varied from 80 to 220, so they compare only roughly.
+
+| Code | Reclaims that came to the index | Index at about 345,000 taken in, MB | Log then, MB | Index from 200,000 on: first, most, last |
+| --- | --- | --- | --- | --- |
+| Old, which ended at 340,000 | 12 of 52 | 47 | 84 | 36, 47, 47 |
+| New, to 440,000 | 25 of 46 | 37 | 94 | 21, 41, 21 |
+| New, to 437,000 | 33 of 59 | 31 | 87 | 20, 35, 33 |
+
+The two changes were not measured apart, nor was what they cost in latency.
+
+It stays open: the second run misses the case's bound, most reclaims are still stopped, and the log did not level off in any run.
+The case may now pass by chance. A sure bound would have a drop wait for a reclaim that has been stopped several times. That was not tried, and could hold up a cut for long in a large store.
