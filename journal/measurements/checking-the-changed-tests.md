@@ -40,4 +40,9 @@ Neither was refuted. These attempts were reasoned, and not built.
 **1302 stands narrowly.** Its entry said that an upgrade makes all peers forget the copy's report. A rolling one does not, since they pass reports on.
 Where no peer has restarted, as in its own test, only the promise to hold with any clocks keeps the two histories alike.
 
+## The checker under a total
+
+Another model read ad1a362, which corrected a rule of the checker, and found it sound but not strict enough. The checker takes the far horizon from the lab, and does not hold it against `--total`. Its excuse for a name that
+an earlier claim has spent goes by agent, not by enrolment, and has no test of its own. Under a total nothing counts as pinned, and a second policy turns the audit off. None of that is mended yet.
+
 Topic: The store
