@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -261,9 +262,27 @@ func TestAClaimThatOnceWaitedDoesNotComeBackAfterARestart(t *testing.T) {
 
 // An upgrade rebuilds the index, which may then not fit.
 func TestARebuildOnAFullDiskLeavesRoomToCollect(t *testing.T) {
-	w, fs := newWorld(t, 1, 5), disktest.New()
-	o := Options{FS: fs, Dir: "data", Signers: w, checkpointBytes: 64 << 10}
-	s, claims := open(t, o), w.loners(20_000, 600)
+	t.Run("a plain log", func(t *testing.T) {
+		w := newWorld(t, 1, 5)
+		rebuildOnAFullDisk(t, w, w.loners(20_000, 600), true)
+	})
+	// Half of the claims must still outweigh the reserve, so these have bodies that packing cannot shrink away.
+	t.Run("a log that packs", func(t *testing.T) {
+		w, claims, noise := newWorld(t, 1, 5), make([]*made, 20_000), make([]byte, 350)
+		for i := range claims {
+			for j := range noise {
+				noise[j] = byte(w.rng.Uint32())
+			}
+			claims[i] = w.make(w.enrolments[i%5], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint(i), Body: base64.StdEncoding.EncodeToString(noise)})
+		}
+		rebuildOnAFullDisk(t, w, claims, false)
+	})
+}
+
+func rebuildOnAFullDisk(t *testing.T, w *world, claims []*made, plain bool) {
+	fs := disktest.New()
+	o := Options{FS: fs, Dir: "data", Signers: w, checkpointBytes: 64 << 10, KeepPlain: func() bool { return plain }}
+	s := open(t, o)
 	ingest(t, s, claims...)
 	must(t, s.Close())
 	s.health.giveUpReserve()

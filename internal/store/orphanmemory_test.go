@@ -8,6 +8,9 @@ import (
 // Garbage counts too: the collector lets the heap of a process that makes much of it grow.
 // It is not parallel, because it measures the whole process.
 func TestMemoryForEachOrphan(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector, which runs the short tests, drops pooled buffers at random")
+	}
 	const n = 40_000
 	w := newWorld(t, 1, 2)
 	options := Options{Dir: t.TempDir(), Signers: w}

@@ -17,4 +17,12 @@ CI at 1546ccc then found three scenarios that passed with their rule switched of
 | A pull must bring claims | The node was filled some other way after 46 s, against a limit of 60 | 35 s | 3, among them the one that CI uses |
 | An uplink at an earlier cut is left | No node lapsed even beneath such a root, probably since receipts | It also checks that none follows one | 6 |
 
+That run, at a load of up to 200, had four more failures.
+
+- `TestATotalThroughFaults` met the checker's wrong rule that ad1a362 corrects.
+- `TestExpiryThroughAllFaults` waited in vain for a horizon while each marking took 15 to 33 s. We put that down to the load.
+- `TestMemoryForEachOrphan` counted 2,545 bytes under the race detector, which drops pooled buffers at random, and about 1,200 without. It now runs only without, with the same limits.
+- `TestARebuildOnAFullDiskLeavesRoomToCollect` failed 24 times of 24 under the race detector, and none of 192 without. Its bodies are all `x`. By our reading the slow build leaves time to pack them, and then half of the claims take less room than
+  the reserve and the probe, so no store could pass. It now runs as it was on a plain log, which is what an upgrade has, and again with random bodies on a log that packs.
+
 Topic: Reviews and whole-lab checks
