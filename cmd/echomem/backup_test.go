@@ -128,13 +128,15 @@ func (b *backedUp) status() client.Status {
 }
 
 // wipe empties the node's disk, and returns its last status.
-func (b *backedUp) wipe() client.Status {
+func (b *backedUp) wipe() client.Status { return b.wipeAndStartWith() }
+
+func (b *backedUp) wipeAndStartWith(flags ...string) client.Status {
 	last := b.status()
 	must(b.T, b.processes[0].Stop())
 	must(b.T, os.RemoveAll(filepath.Join(b.lab.Dir, "nodes", last.Node, "data")))
 	binary, err := exec.LookPath("echomem")
 	must(b.T, err)
-	b.processes[0], err = b.lab.Start(b.lab.Nodes[0], cluster.Launch{Binary: binary})
+	b.processes[0], err = b.lab.Start(b.lab.Nodes[0], cluster.Launch{Binary: binary, Args: flags})
 	must(b.T, err)
 	return last
 }
@@ -242,9 +244,16 @@ func TestForgettingKeepsTheLastSoundSnapshot(t *testing.T) {
 	if gone, err := folder.Forget(t.Context(), time.Now()); err == nil || gone.Bytes > 0 {
 		t.Errorf("with its newest snapshot damaged it forgot %+v", gone)
 	}
-	b.wipe()
-	if r := b.restore(folder, false); !r.Whole {
+	b.wipeAndStartWith("--assume-ready")
+	if added, err := folder.Add(t.Context(), b.node, true, noProgress); err == nil {
+		t.Errorf("a node that lacks the damaged claims repaired them: %+v", added)
+	}
+	_, _ = folder.Forget(t.Context(), time.Now())
+	if r := b.restore(folder, false); !r.Whole || b.status().Claims < 2 {
 		t.Errorf("it restored %+v", r)
+	}
+	if _, err := folder.Add(t.Context(), b.node, true, noProgress); err != nil {
+		t.Errorf("a repair after the restore: %v", err)
 	}
 }
 

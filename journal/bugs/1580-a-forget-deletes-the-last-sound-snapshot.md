@@ -10,3 +10,7 @@ The manual's order, forget and then check, would have named the damage just too 
 So it now costs about as much as a `--check`. It reads under the shared lock, so runs go on. The test is `TestForgettingKeepsTheLastSoundSnapshot`.
 
 **Not chosen.** To require every kept snapshot to be sound would stop `30d` from freeing anything for 30 days after one bad bit, since `--repair` mends only the newest.
+
+**A second way,** found by another model that read the fix. `--repair` through a node that had lost the same claims left the damaged pack out, so its snapshot looked whole, and the next forget deleted the sound one. Such a repair now fails, and the same test covers it.
+
+**Corners with no case,** both seen only by reading. If the damage is in a pack's list of keys, and the node has lost those claims without knowing it, nothing tells that they are lacking. And if the oldest snapshot that stays is damaged, a forget may delete the only sound copy of claims that have since expired.

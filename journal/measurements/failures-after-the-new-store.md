@@ -25,4 +25,7 @@ That run, at a load of up to 200, had four more failures.
 - `TestARebuildOnAFullDiskLeavesRoomToCollect` failed 24 times of 24 under the race detector, and none of 192 without. Its bodies are all `x`. By our reading the slow build leaves time to pack them, and then half of the claims take less room than
   the reserve and the probe, so no store could pass. It now runs as it was on a plain log, which is what an upgrade has, and again with random bodies on a log that packs.
 
+Another model read these changes and accepted them. It noted that the log that packs is not made to pack, so only the slow build is sure to. It found one other change too loose: `packsWith`, in the simulation, also excuses a wrong dictionary
+and the first root's own plain claims. Neither is mended yet.
+
 Topic: Reviews and whole-lab checks

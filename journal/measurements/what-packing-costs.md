@@ -68,4 +68,14 @@ All of the cost. In order of likely gain:
 
 The 12 MiB of memory were not profiled.
 
+## Refills
+
+`catchup -text mix -cores 1,8 -seed 4411`, a million claims on tmpfs, in three alternating runs on a quiet 32-core EPYC. Both aims, 1.3 times as fast on one core and no slower on eight, are missed widely. This has not been profiled.
+
+| Thousands of claims a second | 1a5a7f9 | 359a178 |
+| --- | --- | --- |
+| One core | 76, 76, 67 | 59, 64, 61 |
+| Eight | 381, 360, 376 | 208, 207, 200 |
+| Bytes received a claim | 978 | 346 |
+
 Topic: Measuring speed

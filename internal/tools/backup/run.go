@@ -254,7 +254,9 @@ func (r *run) updateWhole(ctx context.Context, slice parcel.Slice, p *part, out 
 	earlier, have := p.Sections, map[parcel.Key]bool{}
 	*p = part{Digest: listed.Digest, Spares: p.Spares}
 	for _, s := range earlier {
-		r.reuse(s, within(slice), keys, listed.Horizon, p, have)
+		if err := r.reuse(s, within(slice), keys, listed.Horizon, p, have); err != nil {
+			return err
+		}
 	}
 	wanted := slices.DeleteFunc(keys, func(k parcel.Key) bool { return have[k] })
 	got, err := r.fetch(ctx, wanted, p, out)
@@ -267,10 +269,12 @@ func (r *run) updateWhole(ctx context.Context, slice parcel.Slice, p *part, out 
 
 // reuse puts an earlier section in a part, and its claims in have, unless most of them have expired. The few that are
 // left are then fetched again, so that its pack can be forgotten.
-func (r *run) reuse(s section, inSlice func(parcel.Key) bool, listed []parcel.Key, horizon uint64, p *part, have map[parcel.Key]bool) {
+func (r *run) reuse(s section, inSlice func(parcel.Key) bool, listed []parcel.Key, horizon uint64, p *part, have map[parcel.Key]bool) error {
 	open, err := r.folder.openSection(s.file(), int64(s.Offset))
-	if err != nil || r.repair && !r.isSound(&s) {
-		return
+	if err != nil && r.behind {
+		return errCannotRepair
+	} else if err != nil {
+		return nil
 	}
 	var kept []parcel.Key
 	var gone bitmap
@@ -289,15 +293,22 @@ func (r *run) reuse(s section, inSlice func(parcel.Key) bool, listed []parcel.Ke
 		}
 		kept = append(kept, key)
 	}
-	if len(kept) <= expired && lacking == 0 {
-		return
+	damaged := r.repair && !r.isSound(&s)
+	if damaged && lacking > 0 {
+		return errCannotRepair
+	} else if damaged || len(kept) <= expired && lacking == 0 {
+		return nil
 	}
 	for _, key := range kept {
 		have[key] = true
 	}
 	s.Gone = gone
 	p.Sections, p.Lacking = append(p.Sections, s), p.Lacking+lacking
+	return nil
 }
+
+// errCannotRepair keeps a snapshot from looking whole, which would let a forget delete an older one that has the claims.
+var errCannotRepair = errors.New("a pack is damaged, and the node may lack its claims; restore this backup first, or back up to another folder")
 
 // isSound reads all the files that a section needs, unless this run has.
 func (r *run) isSound(s *section) bool {
