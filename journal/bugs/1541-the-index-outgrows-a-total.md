@@ -38,3 +38,8 @@ The two changes were not measured apart, nor was what they cost in latency.
 
 It stays open: the second run misses the case's bound, most reclaims are still stopped, and the log did not level off in any run.
 The case may now pass by chance. A sure bound would have a drop wait for a reclaim that has been stopped several times. That was not tried, and could hold up a cut for long in a large store.
+
+## That change was taken out
+
+4c6e61b made a store call its own index corrupt: "column places has dropped offset 0", once in CI. With the index forced to go first, `TestTheSurvivorsTreeFollowsWhatComesAndWhatIsSpared` gave that 15 times in two runs.
+By our reading the log's turn also settles the drop, which needs the dropped claims' places, and the index had already let those go. A next try must settle first. The cause above stands.

@@ -38,9 +38,6 @@ type Host interface {
 	Relieve() (unwritable, err error)
 	// ReclaimLog takes back the log's room, and resumes writes if they had stopped for want of it.
 	ReclaimLog(context.Context) error
-	// Full and Unwritable say whether the store is short of room, and why it takes no writes.
-	Full() bool
-	Unwritable() error
 	// IsFull reports whether the cause is a full disk. If so, the store takes no claims until there is room.
 	IsFull(cause error) bool
 	// WithReserve gives up the reserve, and calls fn while the store makes no try to get it back.
@@ -79,8 +76,6 @@ type Compactor struct {
 	owed atomic.Bool // there may be room to take back
 	// recent is what the last drops took, the latest first. It is guarded by busy.
 	recent []*seqset.Set
-	// stops counts the reclaims in a row that were stopped before their end. It is guarded by busy.
-	stops int
 
 	mu          sync.Mutex // guards the rest
 	prepared    *Drop

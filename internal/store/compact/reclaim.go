@@ -15,7 +15,7 @@ import (
 
 // Reclaim takes back the room of dropped claims, where there is enough to be worth copying the
 // survivors. It changes no answer, and may be stopped and repeated at will. It stops for a commit, which has it called again.
-// All nodes reclaim at once, so it is slow unless it is urgent, or the last one was too slow to end.
+// All nodes reclaim at once, so it is slow unless it is urgent.
 func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 	c.busy.Lock()
 	defer c.busy.Unlock()
@@ -28,9 +28,8 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 	if giveWay || !c.Owes() {
 		return nil
 	}
-	behind := c.stops > 0
-	paced := pause.Paced(untilCommit, func() bool { return behind || urgent() })
-	err := c.reclaimInTurn(paced)
+	paced := pause.Paced(untilCommit, urgent)
+	err := c.reclaim(paced)
 	if c.host.IsFull(err) { // the store may get its reserve back only if the tables shrink first
 		if err = c.host.WithReserve(func() error { return c.shrinkAlone(paced) }); err == nil {
 			err = c.reclaim(paced)
@@ -38,26 +37,7 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 	}
 	c.owed.Store(err != nil)
 	if errors.Is(err, context.Canceled) {
-		c.stops++
 		return ctx.Err()
-	}
-	c.stops = 0
-	return err
-}
-
-// reclaimInTurn lets the index go first after every other stop. Each drop gives the log new work, which could take all the time until the next.
-func (c *Compactor) reclaimInTurn(ctx context.Context) error {
-	if c.stops%2 == 0 || c.host.Full() || c.host.Unwritable() != nil {
-		return c.reclaim(ctx)
-	}
-	err := c.host.AwaitReaders(ctx)
-	if err == nil {
-		err = c.reclaimIndex(ctx)
-	}
-	if err == nil {
-		return c.host.ReclaimLog(ctx)
-	} else if c.host.IsFull(err) {
-		return c.reclaim(ctx)
 	}
 	return err
 }
