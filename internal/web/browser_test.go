@@ -94,7 +94,9 @@ func evaluate[T any](b *tab, expression string) T {
 // visit goes to an address within the page, and waits until its view is shown.
 func (b *tab) visit(address string) {
 	b.t.Helper()
-	evaluate[string](b, "location.hash = `"+address+"`")
+	// The view may be shown already, as "#/" is for no hash. The event would then clear what a test types next.
+	evaluate[bool](b, "new Promise((done) => { const was = location.hash; addEventListener('hashchange', () => done(true), {once: true});"+
+		"location.hash = `"+address+"`; if (location.hash === was) done(false) })")
 	b.await("main[data-address='"+address+"']", "")
 }
 

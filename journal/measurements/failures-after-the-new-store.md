@@ -28,4 +28,7 @@ That run, at a load of up to 200, had four more failures.
 Another model read these changes and accepted them. It noted that the log that packs is not made to pack, so only the slow build is sure to. It found one other change too loose: `packsWith`, in the simulation, also excuses a wrong dictionary
 and the first root's own plain claims. Neither is mended yet.
 
+CI at 7c4c5b7 failed `TestSearchTakesIDsAsTheyArePasted`: a pasted id opened no claim. By our reading the tests' `visit` could return before the page had heard of the new address, and the page then cleared the search box amid the typing.
+It now waits for that event. We did not reproduce the failure.
+
 Topic: Reviews and whole-lab checks
