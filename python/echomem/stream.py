@@ -2,7 +2,9 @@
 
 import json
 import os
-import time
+import socket
+import threading
+from contextlib import suppress
 from http.client import HTTPException, HTTPResponse
 from typing import Generic, Self, TypeVar
 
@@ -21,14 +23,15 @@ class Stream(Generic[T]):
     After any other error, iteration may go on. After a fork, each process gets every later event.
     """
 
+    _response: HTTPResponse | None
+
     def __init__(
         self, transport: Transport, model: type[T], path: str, query: Query, last_event_id: str | None
     ) -> None:
         self.last_event_id = last_event_id
         self._transport, self._model, self._path, self._query = transport, model, path, query
-        self._connection = transport.connection()
-        self._process = os.getpid()
-        self._response: HTTPResponse | None = transport.retry(self._connect)
+        self._start_in_this_process()
+        self._response = transport.retry(self._connect)
 
     def __enter__(self) -> Self:
         return self
@@ -40,26 +43,65 @@ class Stream(Generic[T]):
         return self
 
     def __next__(self) -> T:
-        if self._process != os.getpid():
-            self.close()
-        while True:
-            if self._response is None:
-                self._response = self._transport.retry(self._connect)
-            try:
-                if data := self._read_event(self._response):
-                    return parse(self._model, json.loads(data))
-            except (OSError, HTTPException) as error:
-                self.close()
-                if not self._transport.retry_for:
-                    raise Unreachable(f"the stream broke: {error}") from error
-                time.sleep(FIRST_BACKOFF)
+        self._leave_parent()
+        with self._reading:
+            while not self._closed.is_set():
+                try:
+                    if data := self._next_data():
+                        return parse(self._model, json.loads(data))
+                except Unreachable:
+                    if not self._closed.is_set():
+                        raise
+            self._disconnect()
+        raise StopIteration
 
     def close(self) -> None:
-        """Drop the connection."""
+        """End the iteration for good. Any thread may call it, even while another waits for an event."""
+        self._leave_parent()
+        self._closed.set()
+        if self._socket is not None:
+            with suppress(OSError):
+                # This wakes a reader. TLS's own shutdown would drop the state that the reader is using.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+        if self._reading.acquire(blocking=False):  # or else the reader disconnects
+            try:
+                self._disconnect()
+            finally:
+                self._reading.release()
+
+    def _start_in_this_process(self) -> None:
+        self._process = os.getpid()
+        self._connection = self._transport.connection()
+        self._socket: socket.socket | None = None
+        self._response = None
+        self._reading, self._closed = threading.Lock(), threading.Event()
+
+    def _leave_parent(self) -> None:
+        """After a fork, let go of the parent's connection, and of locks that its threads may have held."""
         if self._process != os.getpid():
-            # The parent's is only let go: to close it takes a lock that one of its threads may have held.
-            self._process, self._response = os.getpid(), None
-            self._connection = self._transport.connection()
+            closed = self._closed.is_set()
+            self._start_in_this_process()
+            if closed:
+                self._closed.set()
+
+    def _next_data(self) -> bytes:
+        """Return the next event's data, which is empty after a heartbeat or a break."""
+        if self._response is None:
+            self._response = self._transport.retry(self._connect, self._pause)
+        try:
+            return self._read_event(self._response)
+        except (OSError, HTTPException) as error:
+            self._disconnect()
+            if not self._transport.retry_for:
+                raise Unreachable(f"the stream broke: {error}") from error
+            self._pause(FIRST_BACKOFF)
+            return b""
+
+    def _pause(self, seconds: float) -> None:
+        if self._closed.wait(seconds):
+            raise Unreachable("the stream was closed")
+
+    def _disconnect(self) -> None:
         if self._response is not None:
             self._response.close()
             self._response = None
@@ -69,6 +111,9 @@ class Stream(Generic[T]):
         """Open a connection, and read the position with which a node starts every stream."""
         headers = {"Last-Event-ID": self.last_event_id} if self.last_event_id else None
         try:
+            self._connection.connect()
+            self._socket = self._connection.sock
+            self._pause(0)  # close may have come before there was a socket to shut down
             response = self._transport.send(self._connection, self._path, self._query, headers=headers)
             self._read_event(response)
         except BaseException:

@@ -105,7 +105,7 @@ class Transport:
         except ValueError as error:
             raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 
-    def retry(self, attempt: Callable[[], T]) -> T:
+    def retry(self, attempt: Callable[[], T], pause: Callable[[float], None] | None = None) -> T:
         """Repeat `attempt` until it succeeds, fails for good, or the time for retries is spent."""
         deadline = None
         backoff = FIRST_BACKOFF
@@ -125,7 +125,7 @@ class Transport:
             deadline = deadline or time.monotonic() + self.retry_for
             if time.monotonic() + wait > deadline:
                 raise failure
-            time.sleep(wait)
+            (pause or time.sleep)(wait)
             backoff = min(2 * backoff, LONGEST_BACKOFF)
 
 
