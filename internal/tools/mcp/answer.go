@@ -11,12 +11,15 @@ import (
 )
 
 // An extent says how much of each claim an answer shows, to spare a model's context.
-type extent struct{ claims, rivals, evidence, text int }
+// name is the length of a subject, verdict or run, which is cut only if an answer would not fit otherwise.
+type extent struct{ claims, rivals, evidence, text, name int }
+
+// wholeName is so long that names stay whole while texts are halved twice.
+const wholeName = 4 * claim.MaxSubject
 
 var (
-	brief    = extent{claims: 3, rivals: 5, evidence: 4, text: 400}
-	detailed = extent{claims: 25, rivals: 20, evidence: 16, text: 2000}
-	whole    = extent{evidence: claim.MaxEvidence, text: claim.MaxBody}
+	brief    = extent{claims: 3, rivals: 5, evidence: 4, text: 400, name: wholeName}
+	detailed = extent{claims: 25, rivals: 20, evidence: 16, text: 2000, name: wholeName}
 )
 
 // briefLimit asks the node for enough to fill a brief answer, and to tell if rivals were left out.
@@ -29,6 +32,11 @@ type statement struct {
 	Body     string     `json:"body,omitempty"`
 	Evidence []evidence `json:"evidence,omitempty"`
 	Run      string     `json:"run,omitempty"`
+}
+
+func (x extent) cut(s statement) statement {
+	return statement{Subject: terminal.Cut(s.Subject, x.name), Verdict: terminal.Cut(s.Verdict, x.name),
+		Body: terminal.Cut(s.Body, x.text), Run: terminal.Cut(s.Run, x.name)}
 }
 
 type evidence struct {
@@ -46,7 +54,7 @@ type tally struct {
 	FirstAt       *time.Time `json:"first_at,omitempty"`
 	LastAt        *time.Time `json:"last_at,omitempty"`
 	OtherVerdicts []rival    `json:"other_verdicts"`
-	MoreVerdicts  bool       `json:"more_verdicts,omitempty" jsonschema:"Other verdicts with lower counts were left out."`
+	MoreVerdicts  bool       `json:"more_verdicts,omitempty" jsonschema:"Other verdicts with lower counts were left out. Search for the subject to get them."`
 	Cited         int        `json:"cited" jsonschema:"The different observers beneath any of its claims, whatever they observed."`
 	Withdrawn     int        `json:"cited_withdrawn,omitempty" jsonschema:"Those of them that have withdrawn what its derivations rest on."`
 	Messages      int        `json:"messages"`
@@ -68,7 +76,7 @@ func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
 	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
 		Cited: f.Cited, Withdrawn: f.CitedWithdrawn, grounds: f.Grounds(), Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
-		Untrusted: statement{Subject: f.Subject, Verdict: f.Verdict, Body: terminal.Cut(f.Body, x.text)}}
+		Untrusted: x.cut(statement{Subject: f.Subject, Verdict: f.Verdict, Body: f.Body})}
 	if f.ResolvedBy != "" {
 		s.ResolvedAt, s.ResolvedBy, s.resolution = &f.ResolvedAt, f.ResolvedBy, " Resolved "+f.Resolution()+"."
 	}
@@ -76,7 +84,7 @@ func tallyOf(e client.Explanation, x extent) tally {
 		s.FirstAt, s.LastAt = &f.FirstAt, &f.LastAt
 	}
 	s.OtherVerdicts = showFirst(e.Rivals, x.rivals, func(r client.Finding) rival {
-		return rival{r.Count, r.ID, statement{Verdict: r.Verdict, Body: terminal.Cut(r.Body, brief.text)}}
+		return rival{r.Count, r.ID, x.cut(statement{Verdict: r.Verdict, Body: terminal.Cut(r.Body, brief.text)})}
 	})
 	return s
 }
@@ -132,7 +140,7 @@ type shownClaim struct {
 func show(c client.Claim, x extent) shownClaim {
 	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, AcceptedAt: c.AcceptedAt, Confidence: c.Confidence,
 		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld, Stands: c.Stands, Why: c.Why, About: c.About,
-		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: statement{Subject: c.Subject, Verdict: c.Verdict, Body: terminal.Cut(c.Body, x.text), Run: c.Run}}
+		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: x.cut(statement{Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Run: c.Run})}
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
 	}

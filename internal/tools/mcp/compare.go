@@ -42,8 +42,9 @@ func (s *server) compare(ctx context.Context, in compareInput) (out compareAnswe
 		return out, err
 	}
 	b, err := r.explain(ctx, ids[1], briefLimit)
-	out.FindingA, out.FindingB, out.Lab = tallyOf(a, brief), tallyOf(b, brief), r.lab()
-	return out, err
+	return fit(brief, func(x extent) compareAnswer {
+		return compareAnswer{out.Comparison, tallyOf(a, x), tallyOf(b, x), r.lab()}
+	}), err
 }
 
 func (a compareAnswer) headline() string {

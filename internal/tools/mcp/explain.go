@@ -1,21 +1,26 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
 const explainDescription = `Say why a finding or a claim has its count. Use it before you escalate or rely on one.
-Gives the witnesses with their evidence, any evidence that several of them share (a sign that they were not independent), those who retracted, were revoked, copied another's run or have since given another verdict, how many messages were mere echoes, and the subject's other verdicts. For a claim id it also gives that claim in full.`
+Gives the witnesses with their evidence, any evidence that several of them share (a sign that they were not independent), those who retracted, were revoked, copied another's run or have since given another verdict, how many messages were mere echoes, and the subject's other verdicts. For a claim id it also gives that claim in full. A long answer comes in pages.`
 
 type explainInput struct {
-	ID string `json:"id" jsonschema:"A finding id or a claim id, as another tool returned it."`
+	ID    string `json:"id" jsonschema:"A finding id or a claim id, as another tool returned it."`
+	After string `json:"after,omitempty" jsonschema:"The next value of the page before."`
 	staleInput
 }
 
@@ -33,6 +38,7 @@ type explainAnswer struct {
 	Similar        []rival          `json:"similar" jsonschema:"Findings whose subject differs only in letter case or spelling."`
 	More           bool             `json:"more,omitempty" jsonschema:"Some list was cut. Counts never are."`
 	Claims         []shownClaim     `json:"claims,omitempty" jsonschema:"For a finding without witnesses, claims that make the statement."`
+	Next           string           `json:"next,omitempty" jsonschema:"Pass it as after to get more of the lists, and of the claim's body and evidence."`
 	Lab            lab              `json:"lab"`
 }
 
@@ -60,6 +66,10 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 	if err != nil {
 		return explainAnswer{}, err
 	}
+	from, err := strconv.ParseUint(cmp.Or(in.After, "0"), 10, 16)
+	if err != nil {
+		return explainAnswer{}, errors.New("after: must be the next value of the page before")
+	}
 	r, err := s.read(ctx, in.staleInput)
 	if err != nil {
 		return explainAnswer{}, err
@@ -68,36 +78,75 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 	if err != nil {
 		return explainAnswer{}, err
 	}
-	out := explainAnswerOf(e)
-	out.Claims, err = claimsIfUnobserved(ctx, r, e, detailed)
+	claims, err := claimsIfUnobserved(ctx, r, e)
+	out := largestPage(func(size int, x extent) explainAnswer {
+		a := explainAnswerOf(e, &window{from: int(from), size: size}, x)
+		a.Claims, a.Lab = showClaims(claims, x), r.lab()
+		return a
+	})
 	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.Claims)...)
 	if out.Claim != nil {
 		s.shown.add(out.Finding, *out.Claim)
 	}
-	out.Lab = r.lab()
 	return out, err
 }
 
-func explainAnswerOf(e client.Explanation) explainAnswer {
-	out := explainAnswer{tally: tallyOf(e, detailed), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e, detailed),
-		More: e.More || max(len(e.Witnesses), len(e.Uncounted), len(e.Changed)) > detailed.claims ||
-			len(e.SharedEvidence) > detailed.evidence || len(e.Similar) > brief.rivals}
+// largestPage cuts texts shorter than usual only if even one item of each list is too much.
+func largestPage(build func(size int, x extent) explainAnswer) explainAnswer {
+	for size := detailed.claims; size > 1; size = size * 3 / 4 {
+		if a := build(size, detailed); fits(a) {
+			return a
+		}
+	}
+	return fit(detailed, func(x extent) explainAnswer { return build(1, x) })
+}
+
+// A window is the items that a page shows of each of its lists. more is set once a list has gone on beyond it.
+type window struct {
+	from, size int
+	more       bool
+}
+
+func within[T any](w *window, items []T) []T {
+	w.more = w.more || len(items) > w.from+w.size
+	return first(items[min(w.from, len(items)):], w.size)
+}
+
+// bodyPart is how many characters of the explained claim's body count as one item of a list.
+const bodyPart = 400
+
+// showPart shows the part of a claim's body and evidence that lies in a window.
+func showPart(c client.Claim, w *window, x extent) shownClaim {
+	parts := slices.Collect(slices.Chunk([]rune(c.Body), bodyPart))
+	c.Evidence, x.evidence, x.text = within(w, c.Evidence), w.size, x.name*claim.MaxURI/claim.MaxSubject
+	shown := show(c, x)
+	shown.Untrusted.Body = string(slices.Concat(within(w, parts)...))
+	return shown
+}
+
+func explainAnswerOf(e client.Explanation, w *window, x extent) explainAnswer {
+	e.Witnesses = within(w, e.Witnesses)
+	out := explainAnswer{tally: tallyOf(e, x), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e, x)}
 	out.LeftOut = e.Count - len(out.Witnesses)
 	if e.Claim != nil {
-		out.Claim, out.ClaimCount = new(show(*e.Claim, whole)), &e.Count
+		out.Claim, out.ClaimCount = new(showPart(*e.Claim, w, x)), &e.Count
 	}
-	out.SharedEvidence = showFirst(e.SharedEvidence, detailed.evidence, func(s client.SharedEvidence) sharedEvidence {
-		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence(s.Evidence)}
+	out.SharedEvidence = showFirst(within(w, e.SharedEvidence), w.size, func(s client.SharedEvidence) sharedEvidence {
+		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence{terminal.Cut(s.URI, x.text), s.SHA256}}
 	})
-	out.Uncounted = showFirst(e.Uncounted, detailed.claims, func(u client.Uncounted) uncounted {
-		return uncounted{u.Witness, u.Reason, u.CopyOf, statement{Body: terminal.Cut(u.Body, brief.text)}}
+	out.Uncounted = showFirst(within(w, e.Uncounted), w.size, func(u client.Uncounted) uncounted {
+		return uncounted{u.Witness, u.Reason, u.CopyOf, x.cut(statement{Body: terminal.Cut(u.Body, brief.text)})}
 	})
-	out.Changed = showFirst(e.Changed, detailed.claims, func(c client.ChangedVerdict) changed {
-		return changed{c.Witness, c.Finding, statement{Verdict: c.Verdict}}
+	out.Changed = showFirst(within(w, e.Changed), w.size, func(c client.ChangedVerdict) changed {
+		return changed{c.Witness, c.Finding, x.cut(statement{Verdict: c.Verdict})}
 	})
 	out.Similar = showFirst(e.Similar, brief.rivals, func(f client.Finding) rival {
-		return rival{f.Count, f.ID, statement{Subject: f.Subject, Verdict: f.Verdict}}
+		return rival{f.Count, f.ID, x.cut(statement{Subject: f.Subject, Verdict: f.Verdict})}
 	})
+	out.More = e.More || w.more || len(e.Similar) > brief.rivals
+	if w.more {
+		out.Next = strconv.Itoa(w.from + w.size)
+	}
 	return out
 }
 
@@ -123,6 +172,7 @@ func (a explainAnswer) headline() string {
 	say(len(a.Uncounted) > 0, "Others said this and do not count: see uncounted.")
 	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")
 	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
+	say(a.Next != "", "The lists, or the claim's body or evidence, go on: pass next as after.")
 	return strings.Join(text, " ") + a.Lab.warning()
 }
 

@@ -10,14 +10,11 @@ import (
 
 const healthDescription = `Say which of the lab's nodes are silent, slow or catching up, or have a warning. Use it when an answer covers only part of the lab, to tell whoever runs you which machines are missing.`
 
-// unwellShown keeps the answer short when half of a large lab is cut off.
-const unwellShown = 25
-
 type healthAnswer struct {
 	Nodes  int          `json:"nodes"`
 	States states       `json:"states"`
 	Unwell []unwellNode `json:"unwell" jsonschema:"The worst of the nodes that are not ok, or have a warning."`
-	More   int          `json:"more,omitzero" jsonschema:"How many more of those there are."`
+	More   int          `json:"more,omitzero" jsonschema:"How many more of those there are. The command echomem roster --health lists all."`
 }
 
 type states struct {
@@ -47,17 +44,21 @@ func (s *server) health(ctx context.Context, _ struct{}) (out healthAnswer, err 
 			unwell = append(unwell, member)
 		}
 	}
-	out.Nodes, out.More = len(roster.Nodes), max(0, len(unwell)-unwellShown)
+	out.Nodes = len(roster.Nodes)
 	out.States = states{counts[client.OK], counts[client.Slow], counts[client.Behind], counts[client.Silent]}
-	out.Unwell = showFirst(unwell, unwellShown, func(m client.Member) unwellNode {
-		n := unwellNode{Name: m.Name, Health: string(m.Health)}
-		n.Untrusted.Why, n.Untrusted.Warnings = m.Why, m.Warnings
-		if m.SeenAt != nil {
-			n.SeenAt = m.SeenAt.Format(time.RFC3339)
-		}
-		return n
-	})
-	return out, err
+	return fit(detailed, func(x extent) healthAnswer {
+		out.Unwell, out.More = showFirst(unwell, x.claims, showUnwell), max(0, len(unwell)-x.claims)
+		return out
+	}), err
+}
+
+func showUnwell(m client.Member) unwellNode {
+	n := unwellNode{Name: m.Name, Health: string(m.Health)}
+	n.Untrusted.Why, n.Untrusted.Warnings = m.Why, m.Warnings
+	if m.SeenAt != nil {
+		n.SeenAt = m.SeenAt.Format(time.RFC3339)
+	}
+	return n
 }
 
 func (a healthAnswer) headline() string {

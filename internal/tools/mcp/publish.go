@@ -150,24 +150,32 @@ func (s *server) findingID(ctx context.Context, text string) (string, error) {
 
 func (s *server) report(ctx context.Context, published client.Claim) publishAnswer {
 	out := publishAnswer{ID: published.ID, Status: published.Status, ClaimCount: published.Count, Stands: published.Stands, Why: published.Why}
-	if published.Kind == client.Relay {
-		out.Relayed = new(show(published, detailed))
-		source := *out.Relayed
-		source.ID = published.Source
-		s.shown.add(published.Finding, source)
-	}
 	// The claim is published whether or not the node can count yet, so a failure here is no error.
 	e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, published.Finding, briefLimit)
 	if client.Temporary(err) && client.StatusCode(err) != http.StatusServiceUnavailable {
 		e, err = s.node.With(client.RetryFor(readPatience)).ExplainBriefly(ctx, published.Finding, briefLimit)
 	}
 	out.uncountable = err
-	if err != nil {
-		return out
+	if err == nil {
+		out.Lab = new(labOf(e.View))
+		out.Lab.Warnings = s.warnings.of(ctx, s.node)
+		out.Uncounted = s.whyUncounted(ctx, published, e)
 	}
-	out.Finding, out.Lab = new(tallyOf(e, brief)), new(labOf(e.View))
-	out.Lab.Warnings = s.warnings.of(ctx, s.node)
-	out.Uncounted = s.whyUncounted(ctx, published, e)
+	out = fit(detailed, func(x extent) publishAnswer {
+		if published.Kind == client.Relay {
+			out.Relayed = new(show(published, x))
+		}
+		if err == nil {
+			x.rivals, x.text = min(x.rivals, brief.rivals), min(x.text, brief.text)
+			out.Finding = new(tallyOf(e, x))
+		}
+		return out
+	})
+	if out.Relayed != nil {
+		source := *out.Relayed
+		source.ID = published.Source
+		s.shown.add(published.Finding, source)
+	}
 	return out
 }
 

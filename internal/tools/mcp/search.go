@@ -72,7 +72,29 @@ type found struct {
 	Claims      []shownClaim `json:"claims" jsonschema:"A few claims that make this statement."`
 }
 
+// search asks again for fewer findings if they do not all fit, since only the node can say where the next page starts.
 func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, error) {
+	for {
+		out, err := s.searchPage(ctx, in)
+		if err != nil {
+			return out, err
+		}
+		all := len(out.Findings)
+		for len(out.Findings) > 1 && !fits(out) {
+			out.Findings = out.Findings[:len(out.Findings)*3/4]
+		}
+		in.Limit = len(out.Findings)
+		if in.Limit < all {
+			continue
+		}
+		for _, f := range out.Findings {
+			s.shown.add(f.Finding, f.Claims...)
+		}
+		return out, nil
+	}
+}
+
+func (s *server) searchPage(ctx context.Context, in searchInput) (searchAnswer, error) {
 	query, err := s.query(ctx, in)
 	if err != nil {
 		return searchAnswer{}, err
@@ -87,6 +109,7 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 	}
 	r.note(page.View)
 	out := searchAnswer{Findings: make([]found, len(page.Findings)), Next: page.Next}
+	covered := r.lab()
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(parallelCalls)
 	for i, finding := range page.Findings {
@@ -95,9 +118,12 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 			if err != nil {
 				return err
 			}
-			claims, err := claimsIfUnobserved(ctx, r, e, brief)
-			out.Findings[i] = found{tallyOf(e, brief), e.OwnEvidence, append(showWitnesses(e, brief), claims...)}
-			s.shown.add(finding.ID, out.Findings[i].Claims...)
+			claims, err := claimsIfUnobserved(ctx, r, e)
+			alone := fit(brief, func(x extent) searchAnswer {
+				f := found{tallyOf(e, x), e.OwnEvidence, append(showWitnesses(e, x), showClaims(claims, x)...)}
+				return searchAnswer{Findings: []found{f}, Next: page.Next, Lab: covered}
+			})
+			out.Findings[i] = alone.Findings[0]
 			return err
 		})
 	}
@@ -120,13 +146,17 @@ func (s *server) search(ctx context.Context, in searchInput) (searchAnswer, erro
 }
 
 // claimsIfUnobserved gives the client something to cite for a finding that has no witness.
-func claimsIfUnobserved(ctx context.Context, r *reading, e client.Explanation, x extent) ([]shownClaim, error) {
+func claimsIfUnobserved(ctx context.Context, r *reading, e client.Explanation) ([]client.Claim, error) {
 	if len(e.Witnesses) > 0 || e.Claim != nil {
 		return nil, nil
 	}
 	page, err := r.Claims(ctx, client.ClaimQuery{Finding: e.Finding.ID, Limit: detailed.claims})
 	claims := slices.DeleteFunc(page.Claims, func(c client.Claim) bool { return c.Kind == client.Retract || c.Kind == client.Resolve })
-	return showFirst(claims, brief.claims, func(c client.Claim) shownClaim { return show(c, x) }), err
+	return first(claims, brief.claims), err
+}
+
+func showClaims(claims []client.Claim, x extent) []shownClaim {
+	return showFirst(claims, x.claims, func(c client.Claim) shownClaim { return show(c, x) })
 }
 
 func (a searchAnswer) headline() string {

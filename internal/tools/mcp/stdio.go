@@ -162,7 +162,11 @@ func (r *replies) Write(line []byte) (int, error) {
 func (*replies) Close() error { return nil }
 
 func (r *replies) refuse(id json.RawMessage, code int64, message string) error {
-	return json.NewEncoder(r).Encode(map[string]any{"jsonrpc": "2.0", "id": id, "error": jsonrpc.Error{Code: code, Message: message}})
+	reply := map[string]any{"jsonrpc": "2.0", "error": jsonrpc.Error{Code: code, Message: message}}
+	if id != nil { // unlike JSON-RPC, this protocol allows no null id
+		reply["id"] = id
+	}
+	return json.NewEncoder(r).Encode(reply)
 }
 
 // refuseAlteredText refuses arguments that decoding would change without a word: it turns
