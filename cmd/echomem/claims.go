@@ -1,6 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
@@ -14,7 +18,7 @@ func newClaimsCommand() *cobra.Command {
 		Use:     "claims",
 		Short:   "List an agent's claims, or those of a span of time",
 		Long:    "List claims, oldest first. One agent's come in the order in which the node accepted them.",
-		Example: "  echomem claims --agent fuzz-2 --since 2h",
+		Example: "  echomem claims --agent fuzz-2 --since 2h\n  echomem claims --follow --state warehouse.state >> claims.jsonl",
 		Args:    arguments(0, 0),
 	}
 	var query client.ClaimQuery
@@ -22,20 +26,68 @@ func newClaimsCommand() *cobra.Command {
 	timeFlag(cmd, "since", &query.Since, "only from this moment on")
 	timeFlag(cmd, "until", &query.Until, "only before this moment")
 	pageFlags(cmd, &query.Limit, &query.After)
+	following := cmd.Flags().Bool("follow", false, "print every claim as JSON Lines, and then each new one")
+	state := cmd.Flags().String("state", "", "with --follow, remember in this `file` what has been printed")
+	for _, filter := range []string{"agent", "since", "until", "limit", "after"} {
+		cmd.MarkFlagsMutuallyExclusive("follow", filter)
+	}
 	return withReadSession(cmd, func(s *session, _ []string) error {
+		switch {
+		case *following:
+			return s.followClaims(*state)
+		case *state != "":
+			return errors.New("--state needs --follow")
+		case s.json:
+			return s.streamClaimList(query)
+		}
 		page, err := s.node.FirstClaims(s.ctx, query)
 		if err != nil {
 			return err
 		}
-		return s.answer(claimList{page, page.Covered}, page.Covered, func() {
-			if len(page.Claims) == 0 {
-				s.print("No claim matches.")
-				return
-			}
-			claimsTable(page.Claims, true).Print(s.out)
-			s.noteMore(page.Next)
-		})
+		defer s.warnIfPartial(page.Covered)
+		if len(page.Claims) == 0 {
+			s.print("No claim matches.")
+			return nil
+		}
+		claimsTable(page.Claims, true).Print(s.out)
+		s.noteMore(page.Next)
+		return nil
 	})
+}
+
+// streamClaimList prints the JSON of one claimList, and holds only a page of it at a time.
+func (s *session) streamClaimList(query client.ClaimQuery) error {
+	var end struct {
+		Next string `json:"next,omitempty"`
+		client.View
+	}
+	out, separator := bytes.NewBufferString(`{"claims":[`), ""
+	for left, more := query.Limit, true; more; more = left > 0 && end.Next != "" {
+		query.Limit = min(left, client.MaxLimit)
+		page, err := s.node.Claims(s.ctx, query)
+		if err != nil {
+			return err
+		}
+		for _, c := range page.Claims {
+			out.WriteString(separator)
+			if err := terminal.JSON(out, c); err != nil {
+				return err
+			}
+			out.Truncate(out.Len() - len("\n"))
+			separator = ","
+		}
+		if _, err := out.WriteTo(s.out); err != nil {
+			return err
+		}
+		left -= len(page.Claims)
+		query.After, end.Next, end.View = page.Next, page.Next, end.Least(s.view())
+	}
+	defer s.warnIfPartial(end.View)
+	if err := terminal.JSON(out, end); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(s.out, "],%s", out.Bytes()[len("{"):])
+	return err
 }
 
 type claimList struct {

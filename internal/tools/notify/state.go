@@ -10,8 +10,6 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -145,15 +143,10 @@ type state struct {
 // openState reads the file at path, if there is one, and keeps other pagers from it. Call rewrite before add.
 func openState(path string, selected selection) (s *state, existed bool, err error) {
 	s = &state{path: path, snapshot: snapshot{Format: formatName, Version: formatVersion, Selection: selected, Standing: map[string]known{}, Fallen: map[string]known{}}}
-	if s.lock, err = os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	if s.lock, err = disk.LockBeside(path, "watch"); err != nil {
 		return nil, false, err
 	}
-	if err = unix.Flock(int(s.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("another watch is using it")
-	} else if err == nil {
-		existed, err = s.read(selected)
-	}
-	if err != nil {
+	if existed, err = s.read(selected); err != nil {
 		return nil, false, errors.Join(fmt.Errorf("%s: %w", path, err), s.lock.Close())
 	}
 	return s, existed, nil

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/follow"
+)
+
+// followClaims prints every claim as JSON Lines, until it is interrupted.
+func (s *session) followClaims(state string) error {
+	defer followView(s)()
+	err := follow.Follower{
+		Node:    s.node,
+		Deliver: s.printDurably,
+		Waiting: func(err error) { s.note("warning: waiting for the node: %s", withFlagNames(err)) },
+	}.Run(s.ctx, state)
+	switch {
+	case s.ctx.Err() != nil:
+		return nil
+	case client.StatusCode(err) == http.StatusGone:
+		return codedError{fmt.Errorf("this is another node or disk, or claims expired before they were printed; "+
+			"start with a new --state file to print every claim again: %w", err), exitFailed}
+	}
+	return err
+}
+
+// printDurably flushes output that is a file, so that a power cut cannot leave the state ahead of it.
+func (s *session) printDurably(claims []client.Claim) error {
+	for _, c := range claims {
+		if err := terminal.JSON(s.out, c); err != nil {
+			return err
+		}
+	}
+	info, err := os.Stdout.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return os.Stdout.Sync()
+}
