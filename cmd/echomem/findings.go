@@ -28,7 +28,7 @@ func newFindingsCommand() *cobra.Command {
 	}
 	var query client.FindingQuery
 	flags := cmd.Flags()
-	flags.StringVarP(&query.Search, "search", "q", "", "only subjects that hold each of these words, anywhere and in any letter case")
+	flags.StringVarP(&query.Search, "search", "q", "", "only findings with each of these words in the subject, or as the verdict, in any letter case")
 	flags.StringVar(&query.Subject, "subject", "", "only this subject")
 	flags.StringVar(&query.Prefix, "prefix", "", "only subjects that start with this")
 	flags.StringVar(&query.Verdict, "verdict", "", "only this verdict")

@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/internal/query/explain"
 )
 
-// maxTestimonyBytes bounds the claims that one explanation quotes. Past it, it says that there is more.
+// maxTestimonyBytes bounds the witnesses and retractions that one explanation quotes. Past it, it says that there is more.
 const maxTestimonyBytes = explain.MostQuoted
 
 type explainParams struct {
@@ -57,6 +57,9 @@ func (s *server) explain(c *call, found *explain.Explanation) (client.Explanatio
 	quoted := 0
 	for i := range found.Testimony {
 		e.Witnesses, quoted = append(e.Witnesses, testimonyOf(&found.Testimony[i])), quoted+found.Testimony[i].Block.Size()
+	}
+	for i := range found.SeenSince {
+		e.SeenSince = append(e.SeenSince, testimonyOf(&found.SeenSince[i]))
 	}
 	for _, u := range found.Uncounted {
 		shown := client.Uncounted{Witness: client.Witness{Origin: u.Origin, ID: u.ID.String()}, Reason: client.Reason(u.Reason), CopyOf: u.CopyOf}

@@ -10,7 +10,7 @@ import (
 )
 
 type findingsParams struct {
-	Search   string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case."`
+	Search   string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case, but for any that spell the verdict. Brackets and commas part words."`
 	Subject  string `query:"subject"`
 	Prefix   string `query:"prefix" doc:"The start of the subject."`
 	Verdict  string `query:"verdict"`

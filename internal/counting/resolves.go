@@ -15,6 +15,25 @@ func (r *Reckoning) resolve(i int32) {
 	}
 }
 
+// SeenSince returns the seq of each origin's latest claim among those that the resolve leaves open.
+func (r *Reckoning) SeenSince(order Order) map[uint32]uint64 {
+	if r.numbers.Resolve == None || r.numbers.Open == 0 {
+		return nil
+	}
+	latest, seqs := map[uint32]*Claim{}, map[uint32]uint64{}
+	for i := range r.states {
+		if !r.states[i].open {
+			continue
+		}
+		c := &r.claims[i]
+		origin := r.census.Origin(c.Enrolment)
+		if latest[origin] == nil || order(c, latest[origin]) > 0 {
+			latest[origin], seqs[origin] = c, c.Seq
+		}
+	}
+	return seqs
+}
+
 // reopen takes in a Reopening.
 func (r *Reckoning) reopen(i int32) {
 	c := r.claims[i]

@@ -11,7 +11,7 @@ import (
 // FindingQuery picks findings. Every field that is set must match. Text is given as it was typed.
 type FindingQuery struct {
 	Subject, Prefix, Verdict string
-	// Search is words that the subject must all hold, in any letter case, or else
+	// Search is words that the subject must all hold, in any letter case, but for any that spell the verdict, or else
 	// the start of the finding's id or of the hash of one of its claims.
 	Search                       string
 	MinCount, MinCited, MinNodes int
@@ -164,5 +164,5 @@ func (s *selection) measure(finding uint64) (f Finding, ok bool, err error) {
 // worded fills in a finding's statement, and reports whether that matches.
 func (s *selection) worded(f *Finding, finding uint64) (bool, error) {
 	err := s.Describe(f, finding)
-	return s.Matches(f) && s.search.Matches(f.Subject, finding), err
+	return s.Matches(f) && s.search.Matches(f.Subject, f.Verdict, finding), err
 }

@@ -284,7 +284,7 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 				func() { q.Prefix = pick(rng, "a", "s1", "é", "c", "cve-", "CVE-1 ", "cve\u20111", "CV", "CVE-") },
 				func() { q.Verdict = pick(rng, "benign", "Exploitable") },
 				func() {
-					q.Search = pick(rng, "B", "1 S", "É", "x cve\u20111", "absent", findingOf(like).String()[:9], like.id.String()[17:27])
+					q.Search = pick(rng, "B", "1 S", "É", "x cve\u20111", "absent", "Benign", "exploitable 1", findingOf(like).String()[:9], like.id.String()[17:27])
 				},
 				func() { q.MinCount = pick(rng, 1, 2, 3, 5) },
 				func() { q.MinCited = pick(rng, 1, 2, 6, 9) },

@@ -436,7 +436,9 @@ func (f *expectedFinding) matches(q FindingQuery) bool {
 	lower := func(s string) string { return strings.ToLower(spell(s)) }
 	found := len(q.Search) >= 4 && strings.HasPrefix(f.ID.String(), q.Search) ||
 		len(q.Search) >= 8 && slices.ContainsFunc(f.members, func(m *made) bool { return strings.HasPrefix(m.id.String()[17:], q.Search) }) ||
-		!slices.ContainsFunc(strings.Fields(lower(q.Search)), func(word string) bool { return !strings.Contains(lower(f.Subject), word) })
+		!slices.ContainsFunc(strings.Fields(lower(q.Search)), func(word string) bool {
+			return !strings.Contains(lower(f.Subject), word) && word != claim.NormalVerdict(f.Verdict)
+		})
 	count := f.Count
 	if q.Open {
 		count, found = f.OpenCount, found && (f.ResolvedBy == "" || f.OpenCount > 0)

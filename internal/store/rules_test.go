@@ -199,6 +199,9 @@ func TestPagesOfASearchCrossBlocks(t *testing.T) {
 	const findings = 6000
 	for i := range findings {
 		w.observe(0, fmt.Sprintf("%s Überlauf CVE-2031-%05d", strings.Repeat("path/", 30), i))
+		if i%2000 == 7 {
+			w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprintf("leak %05d", i), Verdict: "false positive"})
+		}
 	}
 	ingest(t, s, w.claims...)
 	must(t, s.Close())
@@ -216,6 +219,9 @@ func TestPagesOfASearchCrossBlocks(t *testing.T) {
 	}
 	w.equal("absent", search("heartbleed"), []string(nil))
 	w.equal("rare", search("cve-2031-00042 üBER"), []string{"00042"})
+	w.equal("a rare verdict", search("False positive"), []string{"04007", "02007", "00007"})
+	w.equal("a rare word and a common verdict", search("exploitable, (00042)"), []string{"00042"})
+	w.equal("part of a verdict", search("leak positive"), []string(nil))
 	all := search("lauf")
 	slices.Reverse(all)
 	w.equal("each once, newest first", []any{len(slices.Compact(all)), slices.IsSorted(all)}, []any{findings, true})

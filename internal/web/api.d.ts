@@ -123,6 +123,7 @@ interface ChangedVerdict {
 interface Explanation {
   finding: Finding;
   witnesses: Testimony[];
+  seen_since?: Testimony[];
   shared_evidence: (Evidence & { origins: string[] })[];
   own_evidence: number;
   uncounted: Uncounted[];

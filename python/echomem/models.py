@@ -267,6 +267,7 @@ class Explanation(View):
     uncounted: tuple[Uncounted, ...] = ()
     changed: tuple[ChangedVerdict, ...] = ()
     similar: tuple[Finding, ...] = ()
+    seen_since: tuple[Testimony, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -21,7 +21,9 @@ type Explanation struct {
 	// Testimony is the claims of the first Witnesses, as far as the limit and MostQuoted go. In that of a
 	// finding each has only what it says itself.
 	Testimony []query.Resolved
-	// Standing is those of them with a claim that is not withdrawn, and OwnEvidence
+	// SeenSince is the latest claim of each origin in the open count of a resolved finding, cut likewise.
+	SeenSince []query.Resolved
+	// Standing is the Witnesses with a claim that is not withdrawn, and OwnEvidence
 	// those that gave some evidence which no earlier origin gave.
 	Standing, OwnEvidence int
 	Shared                []query.SharedEvidence // among all the witnesses' claims, the most shared first
@@ -57,11 +59,15 @@ func Finding(ctx context.Context, q *query.Queries, id claim.FindingID, limit in
 			return e, err
 		}
 		var w *query.Weighing
-		var witnesses map[uint32]uint64
+		var witnesses, seenSince map[uint32]uint64
 		var fates []counting.Fate
 		err = v.WithReckoning(&s, v.Census, func(d *query.Dossier, r *query.Reckoning) error {
 			w, fates = d.Weighing(v, r.Len(), r.Settled(), v.Census), r.AllFates()
-			witnesses = r.Witnesses()
+			var orderErr error
+			witnesses, seenSince = r.Witnesses(), r.SeenSince(v.Order(&orderErr))
+			if orderErr != nil {
+				return orderErr
+			}
 			return e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) (err error) {
 				if fates[i] == counting.Retracted {
 					u.By, err = d.RetractionOf(v, r, i)
@@ -75,6 +81,11 @@ func Finding(ctx context.Context, q *query.Queries, id claim.FindingID, limit in
 		e.Standing = len(witnesses)
 		if err == nil {
 			err = e.hear(v, witnesses, limit, v.StatementOf)
+		}
+		if err == nil && len(seenSince) > 0 {
+			var again Explanation
+			err = again.hear(v, seenSince, limit, v.StatementOf)
+			e.SeenSince, e.More = again.Testimony, e.More || len(again.Testimony) < len(seenSince)
 		}
 		if err == nil {
 			err = e.weigh(w, s.Number, fates, func(i int) bool { return fates[i] == counting.Stands }, limit)

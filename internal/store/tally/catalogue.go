@@ -196,6 +196,23 @@ func (ix *Index) listed(kind listKind, number uint64, wanted func(verdict uint32
 // All lists every finding.
 func (ix *Index) All() Falling { return ix.listed(listOfBlocks, 0, func(uint32) bool { return true }) }
 
+// BlocksWithVerdict returns those of some blocks, which are newest first, that could have a verdict, and its number in them.
+func (ix *Index) BlocksWithVerdict(blocks []Shelved, verdict string) (kept []Shelved, number uint32, err error) {
+	number = verdictNumber(verdict)
+	if len(blocks) == 0 {
+		return nil, number, nil
+	}
+	err = ix.eachBlockIn(listOfVerdict, uint64(number), blocks[0].Block, func(block uint64, _ []byte) bool {
+		for ; len(blocks) > 0 && blocks[0].Block >= block; blocks = blocks[1:] {
+			if blocks[0].Block == block {
+				kept = append(kept, blocks[0])
+			}
+		}
+		return len(blocks) > 0
+	})
+	return kept, number, err
+}
+
 // WithVerdict lists every finding that could have a verdict.
 func (ix *Index) WithVerdict(verdict string) Falling {
 	number := verdictNumber(verdict)

@@ -21,7 +21,7 @@ import {
   table,
   time,
 } from "./parts.js";
-import { witnesses } from "./witnesses.js";
+import { regression, witnesses } from "./witnesses.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -161,6 +161,7 @@ export async function findingView(api, query) {
     grounds(f),
     verdicts(e),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
+    regression(e),
     witnesses(e),
     otherSpellings(e.similar),
     widest && (await lineageSection(api, widest.id, [claimLink(widest.id), " "])),

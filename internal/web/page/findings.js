@@ -11,8 +11,8 @@ import { glossary, heading, number, pager, quoted, resolvedMark, route, statemen
 
 const rows = 50;
 
-/** A bar for the count over one for the messages, on one logarithmic scale. @type {(f: Finding, most: number) => Child} */
-function bars(f, most) {
+/** A bar for the count over one for the messages, on one logarithmic scale. @type {(count: number, messages: number, most: number) => Child} */
+function bars(count, messages, most) {
   const width = 96;
   /** @type {(n: number, kind: string) => Child} */
   const bar = (n, kind) =>
@@ -20,23 +20,27 @@ function bars(f, most) {
   return svg(
     "svg",
     { class: "bars", width, height: 8, "aria-hidden": "true" },
-    bar(f.claims, "all"),
-    bar(f.count, "own"),
+    bar(messages, "all"),
+    bar(count, "own"),
   );
 }
 
-/** @param {Finding[]} findings */
-function findingTable(findings) {
+/** It leads with the number that the list is sorted and filtered by. @type {(findings: Finding[], open: boolean) => Child} */
+function findingTable(findings, open) {
+  const by = open ? "open_count" : "count";
   const most = Math.max(8, ...findings.map((f) => f.claims));
   return table(
-    ["Count", "Nodes", "Messages", "Log scale", "Subject", "Says", "Last seen", "Cited"],
+    [open ? "Open" : "Count", "Nodes", "Messages", "Log scale", "Subject", "Says", "Last seen", "Cited"],
     findings.map((f) => ({
       key: f.id,
       cells: [
-        html("b", { class: f.open_count > 1 ? "count corroborated" : "count" }, number(f.count)),
+        [
+          html("b", { class: f.open_count > 1 ? "count corroborated" : "count" }, number(f[by])),
+          f[by] < f.count && html("span", { class: "muted" }, ` of ${number(f.count)}`),
+        ],
         number(f.nodes),
         number(f.claims),
-        bars(f, most),
+        bars(f[by], f.claims, most),
         html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
         [statement(f), resolvedMark(f)],
         f.last_at && time(f.last_at),
@@ -85,7 +89,7 @@ const filters = (query) =>
     "form",
     { class: "filters", "aria-label": "Filters" },
     choice("Order", "order", orders, query),
-    choice("Count", "min", atLeast, query),
+    choice(query.open ? "Open" : "Count", "min", atLeast, query),
     choice("Nodes", "nodes", atLeast, query),
     choice("Last seen", "hours", ages, query),
     choice("Resolved", "open", states, query),
@@ -158,9 +162,11 @@ export async function findingsView(api, query) {
   };
   const page = await fullPage(api, { q, ...narrowed, sort: !order && "count" });
   const filtered = Object.values(narrowed).some(Boolean);
-  // A subject may be a file's hash, which looks like a finding's id, so subjects are tried first.
-  if (page.findings.every((f) => f.id === q.toLowerCase()) && !filtered && /^[0-9a-f]{64}$/i.test(q))
-    return findingView(api, { id: q.toLowerCase() });
+  if (/^[0-9a-f]{64}$/i.test(q)) {
+    // A subject may be a file's hash, which looks like a finding's id, so subjects are tried first.
+    const { findings } = filtered ? await fullPage(api, { q }) : page;
+    if (findings.every((f) => f.id === q.toLowerCase())) return findingView(api, { id: q.toLowerCase() });
+  }
   const nothing = page.next ? "Nothing matches so far." : "No finding on this node matches.";
   return [
     html(
@@ -169,9 +175,9 @@ export async function findingsView(api, query) {
       heading("Findings", (subject || q) && [subject ? " on “" : " with “", quoted(subject || q, 60), "”"]),
       filters(query),
     ),
-    glossary(),
+    glossary(Boolean(query.open)),
     page.findings.length > 0
-      ? findingTable(page.findings)
+      ? findingTable(page.findings, Boolean(query.open))
       : html("p", { class: "card empty" }, q || filtered || page.next ? nothing : "This node holds no findings yet."),
     pager("", query, page.next),
   ];

@@ -195,7 +195,9 @@ signIn.addEventListener("submit", (event) => {
 
 byID("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = route("", { q: search.value.trim() });
+  const [path, query] = address();
+  const filters = views.has(path) ? {} : query;
+  location.hash = route("", { ...filters, q: search.value.trim(), subject: "", after: "" });
 });
 
 /** @param {Event} event */
@@ -209,6 +211,7 @@ main.addEventListener("change", applyFilters);
 main.addEventListener("submit", applyFilters);
 
 byID("notices").addEventListener("click", (event) => {
+  if (event.target === byID("more-notices")) report({ unfolded: !health.unfolded });
   if (event.target !== byID("show-stale")) return;
   session.stale = true;
   main.querySelector("h1")?.focus(); // the button is about to go

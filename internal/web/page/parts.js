@@ -34,7 +34,13 @@ export const prose = (text) =>
   );
 
 /** The start of a body, as one paragraph. @type {(text: string, limit: number) => Child} */
-export const excerpt = (text, limit) => html("bdi", withholdable, clip(oneLine(text), limit));
+const excerpt = (text, limit) => html("bdi", withholdable, clip(oneLine(text), limit));
+
+const shortAccount = 300;
+
+/** A whole body: any line of a stack trace may be the one that matters. @type {(text: string) => Child} */
+export const account = (text) =>
+  text.includes("\n") || text.length > shortAccount ? prose(text) : excerpt(text, Infinity);
 
 /** A view's heading, which takes the focus and names the tab. @type {(...content: Child[]) => Child} */
 export const heading = (...content) => html("h1", { tabindex: -1 }, content);
@@ -110,11 +116,13 @@ const terms = [
   ["Cited", "is how many observers its claims rest on, whatever those observed."],
 ];
 
-export const glossary = () =>
+const openTerm = ["Open", "is the count, less those who have not seen it since it was resolved."];
+
+export const glossary = (open = false) =>
   html(
     "p",
     { class: "muted glossary" },
-    terms.map(([term, meaning]) => [html("b", {}, term), ` ${meaning} `]),
+    (open ? [openTerm, ...terms] : terms).map(([term, meaning]) => [html("b", {}, term), ` ${meaning} `]),
   );
 
 /** @typedef {{key: string, cells: Child[]}} Row A key names what the row is about, wherever it moves. */

@@ -13,6 +13,7 @@ import { visible } from "./text.js";
  * @property {boolean} [slow] The view is overdue.
  * @property {string} [readAt] When the view in sight was read.
  * @property {number} [covered] The nodes that it covered.
+ * @property {boolean} [unfolded] The reader of a small screen has asked for every banner.
  */
 
 /** @type {(id: string, lead: string, ...rest: import("./dom.js").Child[]) => HTMLElement} */
@@ -48,6 +49,14 @@ function notices({ status, statusFailure, viewFailure, slow, readAt, covered = I
   ];
 }
 
+/** A small screen shows the first banner, which is the gravest, and this for the rest. @type {(more: number, unfolded?: boolean) => HTMLElement} */
+const foldButton = (more, unfolded = false) =>
+  html(
+    "button",
+    { type: "button", id: "more-notices", "aria-expanded": String(unfolded) },
+    unfolded ? "Show fewer" : plural(more, "more warning"),
+  );
+
 /** @param {Status} s */
 const about = (s) => [
   `Signed in as ${s.agent}`,
@@ -59,7 +68,8 @@ const about = (s) => [
 /** @param {Health} health Empty when nobody is signed in. */
 export function showHealth(health) {
   const banners = byID("notices");
-  show(banners, notices(health));
+  const all = notices(health).flat().filter(Boolean);
+  show(banners, all, all.length > 1 && foldButton(all.length - 1, health.unfolded));
   const s = health.statusFailure ? undefined : health.status;
   show(
     byID("node"),

@@ -2,10 +2,10 @@
 
 import { html } from "./dom.js";
 import {
+  account,
   claimLink,
   claimLinks,
   evidenceList,
-  excerpt,
   mark,
   number,
   plural,
@@ -45,17 +45,17 @@ function shared(e) {
   );
 }
 
-/** @param {Explanation} e */
-function counted(e) {
-  const changed = Map.groupBy(e.changed, (c) => c.origin);
-  const rows = e.witnesses.map((w) => ({
+/** @type {(testimony: Testimony[], changes: ChangedVerdict[]) => Child} */
+function counted(testimony, changes) {
+  const changed = Map.groupBy(changes, (c) => c.origin);
+  const rows = testimony.map((w) => ({
     key: w.origin,
     cells: [
       [w.origin, w.kind === "derive" && mark("concluded")],
       w.node,
       time(w.at),
       [
-        w.withheld ? withheld() : w.body && excerpt(w.body, 300),
+        w.withheld ? withheld() : w.body && account(w.body),
         folded(w.evidence, inSight.pieces, "piece", evidenceList),
         w.run && html("div", { class: "evidence" }, "run ", quoted(w.run)),
         w.about && html("div", { class: "evidence" }, "about ", claimLinks(w.about)),
@@ -79,10 +79,23 @@ function counted(e) {
     : html("p", { class: "card empty" }, "No agent has an observation of this statement that stands.");
 }
 
+/** Who has seen a resolved finding again, and what. @param {Explanation} e */
+export const regression = ({ seen_since, finding }) =>
+  seen_since &&
+  section(
+    "seen-since",
+    "Seen since it was resolved",
+    [
+      "The latest from each agent.",
+      seen_since.length < finding.open_count && ` Only ${number(seen_since.length)} are listed.`,
+    ],
+    counted(seen_since, []),
+  );
+
 /** @param {Uncounted} u */
 const whyNot = (u) =>
   ({
-    retracted: ["Retracted it", u.body && [": ", excerpt(u.body, 300)]],
+    retracted: ["Retracted it", u.body && [": ", account(u.body)]],
     voided: "Voided by the lab's authority",
     revoked: "Revoked",
     copied: `Reported the same run as ${u.copy_of}`,
@@ -106,7 +119,7 @@ export function witnesses(e) {
         e.witnesses.length < count && ` Only ${number(e.witnesses.length)} are listed, and compared.`,
       ],
       shared(e),
-      counted(e),
+      counted(e.witnesses, e.changed),
     ),
     uncounted.length > 0 &&
       section(
