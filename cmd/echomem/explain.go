@@ -90,10 +90,13 @@ func (s *session) printExplanation(e client.Explanation) {
 		s.print("This claim (%s by %s) has count %d, of which %d still stand; the witnesses below are the claim's.", e.Claim.Kind, e.Claim.Agent, e.Count, e.Standing)
 	}
 	for i, w := range e.Witnesses {
-		s.printWitness(i+1, w, f)
+		s.printWitness(fmt.Sprint("Witness ", i+1), w, f)
 	}
 	if left := e.Count - len(e.Witnesses); left > 0 {
 		s.print("\n%d more witnesses are counted, but not listed.", left)
+	}
+	for _, w := range e.SeenSince {
+		s.printWitness("Seen since it was resolved", w, f)
 	}
 	s.printSharedEvidence(e)
 	s.printUncounted(e.Uncounted)
@@ -140,8 +143,8 @@ func (s *session) printUncounted(uncounted []client.Uncounted) {
 // quoteLength is the most characters of a body that an explanation shows.
 const quoteLength = 400
 
-func (s *session) printWitness(number int, w client.Testimony, f client.Finding) {
-	s.print("\nWitness %d: %s at %s%s", number, w.Origin, timeText(w.At),
+func (s *session) printWitness(label string, w client.Testimony, f client.Finding) {
+	s.print("\n%s: %s at %s%s", label, w.Origin, timeText(w.At),
 		marks(mark(w.Kind == client.Derive, "its own conclusion"), mark(w.Retracted, "withdrawn")))
 	table := terminal.Table{Indent: "  "}
 	table.Field("claim", w.ID)

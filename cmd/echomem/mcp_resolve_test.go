@@ -16,7 +16,11 @@ func TestMCPResolvesAndSeesARegression(t *testing.T) {
 	ann.call("search", object{"open": true}, "No finding matches")
 
 	// The very same calls are new claims once the other has come between.
-	ann.call("observe", seen, "Count 1", "seen again since: open count 1")
+	back := ann.call("observe", seen, "Count 1", "seen again since: open count 1")["id"]
+	why := bob.call("explain", object{"id": dig(first, "finding", "finding")}, "Count 1")
+	if dig(why, "seen_since", 0, "id") != back {
+		t.Errorf("the explanation does not give %v as seen since: %v", back, why)
+	}
 	second := bob.call("resolve", fix, "Count 1", "not seen since")["id"]
 	bob.call("retract", object{"parent": second}, "Count 1", "open count 1")
 	bob.refused("resolve", object{"finding": ""}, "finding")

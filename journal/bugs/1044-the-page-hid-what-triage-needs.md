@@ -6,7 +6,7 @@ failed in Chromium before the fix.
 | Seen | Cause | Fix |
 | --- | --- | --- |
 | With resolved findings left out, a count of 5 stood below one of 2. | That list goes by `open_count`, and the column showed `count`. | The column and its filter are then called Open, and show `1 of 5`. |
-| A regression did not say who saw it, or what. | An explanation quotes one claim for each origin, which may be from before the fix. | It gains `seen_since`, which the page shows above the witnesses. |
+| A regression did not say who saw it, or what. | An explanation quotes one claim for each origin, which may be from before the fix. | It gains `seen_since`, which the page shows above the witnesses. The command and MCP give it too. |
 | A search dropped the filters. | It made a new address from the words alone. | It keeps the list's filters. A whole id opens its finding in spite of them. |
 | `parse_tlv()`, `overflow, tlv` and `tlv exploitable` found nothing. | The node parted words at spaces only, and looked only at subjects. | Brackets, commas, semicolons and double quotes part words too, and up to four words in a row may spell the verdict. |
 | Stack traces lost their lines and frames. | An account was joined into one line, and its middle cut out to leave 300 letters. | It is shown whole, and scrolls if it is long. |
@@ -26,4 +26,4 @@ hash. So a whole verdict costs one more seek in each round of a search, the othe
 and the index is unchanged. To match part of a verdict, its text would have to be in every entry. A verdict that itself has a
 bracket or comma needs the Verdict filter. The search was not timed again.
 
-**Small means narrow or low.** With the banners folded, a phone on its side still gave them 32%, since the smaller type went by width alone.
+**Small means narrow or low.** With the banners folded, a phone on its side still gave them 32%, since the smaller type went by width alone. Smaller type left just over 25%, so there the button stands beside the banner.

@@ -150,8 +150,8 @@ func show(c client.Claim, x extent) shownClaim {
 	return shown
 }
 
-func showWitnesses(e client.Explanation, x extent) []shownClaim {
-	return showFirst(e.Witnesses, x.claims, func(w client.Testimony) shownClaim {
+func showWitnesses(testimony []client.Testimony, x extent) []shownClaim {
+	return showFirst(testimony, x.claims, func(w client.Testimony) shownClaim {
 		return show(client.Claim{ID: w.ID, Kind: w.Kind, Agent: w.Origin, At: w.At, Confidence: w.Confidence, Retracted: w.Retracted,
 			WithdrawnBy: w.WithdrawnBy, About: w.About, Withheld: w.Withheld, Subject: w.Subject, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
 	})

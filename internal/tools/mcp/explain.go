@@ -32,6 +32,7 @@ type explainAnswer struct {
 	OwnEvidence    int              `json:"own_evidence" jsonschema:"The witnesses that gave some evidence which no earlier one gave."`
 	Witnesses      []shownClaim     `json:"witnesses"`
 	LeftOut        int              `json:"witnesses_left_out,omitempty"`
+	SeenSince      []shownClaim     `json:"seen_since,omitempty" jsonschema:"The latest claim of each agent that saw it after it was resolved."`
 	SharedEvidence []sharedEvidence `json:"shared_evidence"`
 	Uncounted      []uncounted      `json:"uncounted" jsonschema:"Agents that made the statement and do not count."`
 	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject an unrelated verdict. They still count, and both may hold."`
@@ -84,7 +85,7 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 		a.Claims, a.Lab = showClaims(claims, x), r.lab()
 		return a
 	})
-	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.Claims)...)
+	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.SeenSince, out.Claims)...)
 	if out.Claim != nil {
 		s.shown.add(out.Finding, *out.Claim)
 	}
@@ -126,7 +127,8 @@ func showPart(c client.Claim, w *window, x extent) shownClaim {
 
 func explainAnswerOf(e client.Explanation, w *window, x extent) explainAnswer {
 	e.Witnesses = within(w, e.Witnesses)
-	out := explainAnswer{tally: tallyOf(e, x), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e, x)}
+	out := explainAnswer{tally: tallyOf(e, x), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e.Witnesses, x)}
+	out.SeenSince = showWitnesses(within(w, e.SeenSince), x)
 	out.LeftOut = e.Count - len(out.Witnesses)
 	if e.Claim != nil {
 		out.Claim, out.ClaimCount = new(showPart(*e.Claim, w, x)), &e.Count

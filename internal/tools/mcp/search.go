@@ -24,7 +24,7 @@ const (
 )
 
 type searchInput struct {
-	Q        string `json:"q,omitempty" jsonschema:"Words or parts of words that the subject holds, such as 2031-0042 or libfoo parse."`
+	Q        string `json:"q,omitempty" jsonschema:"Words or parts of words that the subject holds, or a verdict, such as 2031-0042 or libfoo parse."`
 	Subject  string `json:"subject,omitempty" jsonschema:"The exact subject, such as CVE-2031-0042 or libfoo/parse.c:88. Case matters."`
 	Prefix   string `json:"prefix,omitempty" jsonschema:"The exact beginning of a subject."`
 	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
@@ -120,7 +120,7 @@ func (s *server) searchPage(ctx context.Context, in searchInput) (searchAnswer, 
 			}
 			claims, err := claimsIfUnobserved(ctx, r, e)
 			alone := fit(brief, func(x extent) searchAnswer {
-				f := found{tallyOf(e, x), e.OwnEvidence, append(showWitnesses(e, x), showClaims(claims, x)...)}
+				f := found{tallyOf(e, x), e.OwnEvidence, append(showWitnesses(e.Witnesses, x), showClaims(claims, x)...)}
 				return searchAnswer{Findings: []found{f}, Next: page.Next, Lab: covered}
 			})
 			out.Findings[i] = alone.Findings[0]
