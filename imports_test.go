@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/counting", "internal/manifest"},
 	{"internal/store", "internal/migrate"},
 	{"internal/query"},
-	{"internal/retention"},
+	{"internal/retention", "internal/proof"},
 	{"internal/mesh"},
 	{"internal/publish"},
 	{"internal/web"},

@@ -23,6 +23,7 @@ type Status struct {
 	Node          string     `json:"node"`
 	Version       string     `json:"version"`
 	FeatureLevel  int        `json:"feature_level" doc:"The lab's. No node writes or sends anything of a higher one."`
+	Authority     string     `json:"authority" doc:"The public key that signs the lab's records, in hex. A proof is checked against it."`
 	Agent         string     `json:"agent" doc:"The agent whose token made the call."`
 	ReadOnly      bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
 	Retired       bool       `json:"retired" doc:"The node is off the roster, so no other's answer or health covers it."`

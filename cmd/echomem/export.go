@@ -24,20 +24,26 @@ func newExportCommand() *cobra.Command {
 			"a claim which it lacks, that one is kept as FILE.kept-TIME. Unless the lab has had a\n" +
 			"policy, such a claim is lost, and the command then fails.\n" +
 			"With - it goes to standard output, and the summary to standard error. It holds no\n" +
-			"key, no token and no pending claim.",
-		Example:           "  echomem export lab.jsonl",
+			"key, no token and no pending claim.\n\n" +
+			"With --finding it writes a proof of that finding alone, which `echomem verify` checks\n" +
+			"with no node: its claims, their ancestors, and what decides which of them stand.",
+		Example:           "  echomem export lab.jsonl\n  echomem export --finding ID proof.jsonl",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}
 	asOperator := operatorFlag(cmd)
+	finding := cmd.Flags().String("finding", "", "write only a proof of the finding with this id")
 	export := func(s *session, args []string) (err error) {
+		if cmd.Flags().Changed("finding") {
+			return exportProof(s, *finding, args[0])
+		}
 		progress := terminal.NewProgress(s.notes, "blocks exported")
 		var exported backup.Exported
 		if args[0] == "-" {
 			exported, err = backup.Export(s.ctx, s.node, s.out, progress.Set)
 			s.out = s.notes
 		} else if info, statErr := os.Stat(args[0]); statErr == nil && !info.Mode().IsRegular() {
-			err = errors.New(args[0] + " is not a plain file; give - to write to standard output")
+			err = notPlainFile(args[0])
 		} else {
 			exported, err = backup.ExportFile(s.ctx, s.node, args[0], progress.Set, func(note string) { progress.Clear(); noteTo(cmd)(note) })
 		}
@@ -55,6 +61,10 @@ func newExportCommand() *cobra.Command {
 	return withReadSession(cmd, func(s *session, args []string) error {
 		return asOperator(s, func() error { return export(s, args) })
 	})
+}
+
+func notPlainFile(path string) error {
+	return errors.New(path + " is not a plain file; give - to write to standard output")
 }
 
 // operatorFlag adds --dir to a command that copies every claim. The result does that work with the folder's token.

@@ -64,6 +64,9 @@ func statusTable(status client.Status) *terminal.Table {
 		table.Field("far horizon", timeText(*status.FarHorizon)+": older witnesses may have expired")
 	}
 	table.Field("digest", status.Digest)
+	if status.Authority != "" {
+		table.Field("authority", status.Authority)
+	}
 	table.Field("peer traffic", fmt.Sprintf("%s sent, %s received", terminal.Bytes(status.PeerBytesSent), terminal.Bytes(status.PeerBytesReceived)))
 	table.Field("disk free", terminal.Bytes(status.DiskFree))
 	if status.DiskFull {

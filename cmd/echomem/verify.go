@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -14,15 +15,24 @@ func init() { commands = append(commands, newVerifyCommand) }
 
 func newVerifyCommand() *cobra.Command {
 	var (
-		dir    string
-		asJSON bool
+		dir, trust string
+		asJSON     bool
 	)
 	cmd := &cobra.Command{
-		Use:   "verify --dir NODE_DIR",
-		Short: "Recheck a stopped node's hashes, signatures, ancestors and counts",
-		Long:  "Recheck a stopped node's hashes, signatures, ancestors and counts. The exit code is 0 if it is sound.",
-		Args:  arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		Use:   "verify {--dir NODE_DIR | FILE --trust KEY}",
+		Short: "Recheck a stopped node, or the proof of a finding",
+		Long: "Recheck a stopped node's hashes, signatures, ancestors and counts. The exit code is 0 if it is sound.\n\n" +
+			"With FILE, check a proof from `echomem export --finding` against a lab's key, and count\n" +
+			"its finding. That needs no node. It cannot prove that no retraction exists.",
+		Args:              arguments(0, 1),
+		ValidArgsFunction: completeFiles,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 && dir == "" {
+				return verifyProof(cmd, args[0], trust, asJSON)
+			}
+			if len(args) == 1 || dir == "" {
+				return errors.New("give either --dir NODE_DIR, or FILE and --trust KEY")
+			}
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 			progress := terminal.NewProgress(cmd.ErrOrStderr(), "checked")
 			report, err := node.VerifyApart(cmd.Context(), dir, cmd.Flag("data").Value.String(), log, func(done, total uint64) { progress.Set(int64(done), int64(total)) })
@@ -52,6 +62,8 @@ func newVerifyCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder")
 	cmd.Flags().String("data", "", "as given to serve, if it was")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.Flags().StringVar(&trust, "trust", "", "with FILE: the lab's key, which is the authority in a node's status")
+	cmd.MarkFlagsMutuallyExclusive("trust", "dir")
+	cmd.MarkFlagsMutuallyExclusive("trust", "data")
 	return cmd
 }

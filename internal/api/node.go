@@ -51,10 +51,11 @@ func (s *server) getStatus(c *call, params *statusParams) (client.Status, error)
 	self, _ := s.Registry.View().Node(s.Node)
 	horizon := s.Collector.Horizon() // first, since a looser policy takes it back
 	loosened, loosenedAt := s.loosened()
+	authority := s.Registry.Authority()
 	return client.Status{
 		Node: s.Node, Retired: self.Retired, Version: s.Version, FeatureLevel: s.Registry.View().Level(), Agent: c.agent.Name(), ReadOnly: c.agent.ReadOnly(),
 		Ephemeral: peers.Ephemeral, EphemeralSlots: peers.Slots, EphemeralRunning: peers.Filled,
-		Zone: self.Zone, ZonesRequired: s.Registry.View().ZonesRequired(),
+		Zone: self.Zone, ZonesRequired: s.Registry.View().ZonesRequired(), Authority: hex.EncodeToString(authority[:]),
 		State: stateOf(peers), Reason: reasonOf(peers), Warnings: append(warningsOf(peers), s.Store.Warnings()...), View: c.view(),
 		Claims: stats.Claims, Expired: s.Store.Expired(), Pending: stats.Pending, Findings: stats.Findings,
 		Digest: hex.EncodeToString(digest[:]), ClaimsDigest: hex.EncodeToString(ids[:]), MembershipDigest: hex.EncodeToString(membership[:]),

@@ -350,6 +350,8 @@ class NodeStatus(View):
     ephemeral_slots: int = 0
     """The lab's ephemeral nodes, which `connected` and `roster` leave out."""
     ephemeral_running: int = 0
+    authority: str = ""
+    """The lab's public key, in hex. A proof is checked against it."""
 
 
 @dataclass(frozen=True, slots=True)

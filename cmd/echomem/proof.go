@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/pasted"
+	"tallowreach.example/echomem/internal/proof"
+	"tallowreach.example/echomem/internal/terminal"
+)
+
+// exportProof is `export --finding`.
+func exportProof(s *session, finding, path string) error {
+	finding, err := pasted.FindingID(finding)
+	if err != nil {
+		return err
+	}
+	id, err := claim.ParseFindingID(finding)
+	if err != nil {
+		return err
+	}
+	exported, err := proof.Export(s.ctx, s.node, id)
+	if err != nil {
+		return err
+	}
+	if path == "-" {
+		_, err = s.out.Write(exported.File)
+		s.out = s.notes
+	} else {
+		err = writeProof(path, exported.File)
+	}
+	if err != nil {
+		return err
+	}
+	if exported.Withheld > 0 {
+		s.note("Whoever gets this file can read the text of %s.", terminal.Plural(exported.Withheld, "withheld claim"))
+	}
+	return s.answer(exported, exported.View, func() {
+		s.print("Exported a proof of count %d, with %s and %s.", exported.Count, terminal.Plural(exported.Blocks, "block"), terminal.Plural(exported.Records, "record"))
+		s.print("To check it: echomem verify %s --trust %s", path, exported.Authority)
+	})
+}
+
+// writeProof replaces only a proof or an empty file, since the same command writes a lab's whole export.
+func writeProof(path string, file []byte) error {
+	switch info, err := os.Stat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return notPlainFile(path)
+	case info.Size() > 0:
+		old, err := readProof(path)
+		if err == nil {
+			_, err = proof.Decode(old)
+		}
+		if err != nil {
+			return fmt.Errorf("%s is not replaced: %w", path, err)
+		}
+	}
+	return disk.WriteAtomic(disk.OS, path, file)
+}
+
+func readProof(path string) ([]byte, error) {
+	in, err := openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := io.ReadAll(io.LimitReader(in, proof.MaxBytes+1))
+	return file, errors.Join(err, in.Close())
+}
+
+// verifyProof is `verify FILE`.
+func verifyProof(cmd *cobra.Command, path, trust string, asJSON bool) error {
+	authority, err := proof.ParseAuthority(trust)
+	if err != nil {
+		return fmt.Errorf("--trust: %w", err)
+	}
+	file, err := readProof(path)
+	if err != nil {
+		return err
+	}
+	report, err := proof.Verify(cmd.Context(), file, authority)
+	if err != nil {
+		return fmt.Errorf("%s is not verified: %w", path, err)
+	}
+	out := cmd.OutOrStdout()
+	if asJSON {
+		return terminal.JSON(out, report)
+	}
+	terminal.Printf(out, "Sound: count %d, on %s. Open count %d.", report.Count, terminal.Plural(report.Nodes, "node"), report.OpenCount)
+	terminal.Printf(out, "finding  %s", report.Finding)
+	terminal.Printf(out, "subject  %q", report.Subject)
+	if report.Verdict != "" {
+		terminal.Printf(out, "verdict  %q", report.Verdict)
+	} else {
+		terminal.Printf(out, "body     %q", report.Body)
+	}
+	for _, w := range report.Witnesses {
+		terminal.Printf(out, "witness  %s  %s", w.ID, w.Origin)
+	}
+	terminal.Printf(out, "%s", report.Caveat)
+	return nil
+}

@@ -1,0 +1,47 @@
+package identity
+
+import (
+	"bytes"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+// Authority returns the public key that signs the lab's records.
+func (r *Registry) Authority() sig.PublicKey { return r.authority.Public() }
+
+// RecordsBearingOn returns, in order of their bytes, the enrolments that signed some claims, and the revocations, voids
+// and withholdings that cover any of them. None of those has an address.
+func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim) [][]byte {
+	signers, times := map[*record]bool{}, map[string][]uint64{}
+	revocable := map[endingKey][]*record{}
+	for _, c := range claims {
+		enrolment := v.byID[c.Enrolment]
+		if enrolment == nil || enrolment.Kind != agentEnrolment {
+			continue
+		}
+		times[enrolment.Name] = append(times[enrolment.Name], c.At)
+		if !signers[enrolment] {
+			signers[enrolment] = true
+			for _, key := range enrolment.revokers() {
+				revocable[key] = append(revocable[key], enrolment)
+			}
+		}
+	}
+	records := encodedWhere(v.records, func(r *record) bool {
+		switch r.Kind {
+		case agentRevocation, nodeRevocation:
+			e := ending{issued: r.Issued, follows: r.Follows, unseen: r.Unseen}
+			return slices.ContainsFunc(revocable[endingKey{r.Kind, r.Name}], func(enrolment *record) bool { return e.covers(enrolment, r.Kind) })
+		case void:
+			return slices.ContainsFunc(times[r.Name], Void{Since: r.Since, Until: r.Until}.Covers)
+		case withholding:
+			_, held := claims[r.Claim]
+			return held
+		}
+		return signers[r]
+	})
+	slices.SortFunc(records, bytes.Compare)
+	return records
+}

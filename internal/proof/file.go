@@ -1,0 +1,110 @@
+// Package proof makes and checks a file that shows one finding's count to somebody who has no node.
+// It holds no rule of the count: it puts the file's claims in a store of their own, and asks that.
+package proof
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+)
+
+const (
+	formatName    = "echomem-proof"
+	formatVersion = 1
+
+	// MaxBytes is the size of the largest file.
+	MaxBytes = 256 << 20
+)
+
+var (
+	errTooLarge = fmt.Errorf("a proof can have at most %d MiB", MaxBytes>>20)
+	errNoProof  = errors.New("it is not a proof, as `echomem export --finding` writes one")
+	errAltered  = errors.New("it has been altered or cut short")
+	errResaved  = errors.New("it has been altered: an editor or a mail program gave it CRLF line ends or a byte order mark. Have it sent again in an archive, such as a zip file")
+)
+
+// Proof is what a file holds. Nothing in it is to be trusted before Verify.
+type Proof struct {
+	Finding claim.FindingID
+	Records [][]byte      // in order of their bytes
+	Blocks  []claim.Block // in order of id
+}
+
+// line is the header, a block, or the checksum that ends the file.
+type line struct {
+	Format    string          `json:"format,omitempty"`
+	Version   int             `json:"version,omitempty"`
+	Finding   claim.FindingID `json:"finding,omitzero"`
+	Records   [][]byte        `json:"records,omitempty"`
+	Payload   []byte          `json:"payload,omitempty"`
+	Signature []byte          `json:"signature,omitempty"`
+	SHA256    string          `json:"sha256,omitempty"`
+}
+
+// Encode returns the proof's one spelling, as JSON Lines.
+func (p Proof) Encode() []byte {
+	var file bytes.Buffer
+	write := func(l line) { _ = json.NewEncoder(&file).Encode(l) } // neither a line nor a buffer can fail
+	write(line{Format: formatName, Version: formatVersion, Finding: p.Finding, Records: p.Records})
+	for _, b := range p.Blocks {
+		write(line{Payload: b.Payload, Signature: b.Signature[:]})
+	}
+	sum := sha256.Sum256(file.Bytes())
+	write(line{SHA256: hex.EncodeToString(sum[:])})
+	return file.Bytes()
+}
+
+// Decode reads a file, which must be byte for byte what Encode gives. It checks no signature.
+func Decode(file []byte) (Proof, error) {
+	if len(file) > MaxBytes {
+		return Proof{}, errTooLarge
+	}
+	text, marked := bytes.CutPrefix(file, []byte("\ufeff"))
+	lines := json.NewDecoder(bytes.NewReader(text))
+	var header line
+	switch err := lines.Decode(&header); {
+	case header.Format != formatName:
+		return Proof{}, errNoProof
+	case header.Version != formatVersion:
+		return Proof{}, fmt.Errorf("it has format version %d, and this release reads version %d", header.Version, formatVersion)
+	case marked || bytes.Contains(text, []byte("\r\n")):
+		return Proof{}, errResaved
+	case err != nil:
+		return Proof{}, errAltered
+	}
+	p := Proof{Finding: header.Finding, Records: header.Records}
+	for {
+		var l line
+		if lines.Decode(&l) != nil || len(l.Signature) != len(sig.Signature{}) {
+			break
+		}
+		p.Blocks = append(p.Blocks, claim.Block{Payload: l.Payload, Signature: sig.Signature(l.Signature)})
+	}
+	if !bytes.Equal(p.Encode(), file) {
+		return Proof{}, errAltered
+	}
+	return p, nil
+}
+
+// claims decodes the blocks, and checks their order.
+func (p Proof) claims() (map[claim.ID]claim.Claim, error) {
+	claims := make(map[claim.ID]claim.Claim, len(p.Blocks))
+	var last claim.ID
+	for i, b := range p.Blocks {
+		c, id, err := claim.DecodeInPlace(b.Payload)
+		if err != nil {
+			return nil, fmt.Errorf("block %d: %w", i+1, err)
+		}
+		if id.Compare(last) <= 0 {
+			return nil, fmt.Errorf("block %d is out of order", i+1)
+		}
+		claims[id], last = c, id
+	}
+	return claims, nil
+}

@@ -1,0 +1,96 @@
+package proof
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+)
+
+// sample is the proof of an observation and its relay.
+func sample(t testing.TB) (Proof, *identitytest.Lab) {
+	lab := identitytest.NewLab(t)
+	key := lab.AddAgent("ann", "n0")
+	p := Proof{Finding: claim.FindingOf("bug", "crash", ""), Records: [][]byte{bytes.Clone(key.Record())}}
+	seal := func(c claim.Claim) claim.ID {
+		c.Lab, c.Enrolment, c.At = lab.Registry().Lab(), key.Enrolment(), 1000
+		block, id, err := claim.Seal(c, key.Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.Blocks = append(p.Blocks, block)
+		return id
+	}
+	root := seal(claim.Claim{Kind: claim.Observe, Subject: "bug", Verdict: "crash"})
+	seal(claim.Claim{Kind: claim.Relay, Parents: []claim.ID{root}})
+	report, err := Verify(t.Context(), p.Encode(), lab.Authority.Public())
+	if err != nil || report.Count != 1 {
+		t.Fatalf("the sample gives %+v, %v", report, err)
+	}
+	return p, lab
+}
+
+func TestAnyAlteredByteFails(t *testing.T) {
+	p, lab := sample(t)
+	file := p.Encode()
+	for i := range file {
+		altered := [][]byte{file[:i], slices.Concat(file[:i], file[i+1:]), slices.Concat(file[:i+1], []byte(" "), file[i+1:])}
+		for bit := range 8 {
+			altered = append(altered, slices.Concat(file[:i], []byte{file[i] ^ 1<<bit}, file[i+1:]))
+		}
+		for _, other := range altered {
+			if _, err := Verify(t.Context(), other, lab.Authority.Public()); err == nil {
+				t.Fatalf("altered at byte %d, it passes: %s", i, other)
+			}
+		}
+	}
+}
+
+func TestANewChecksumHidesNoForgery(t *testing.T) {
+	p, lab := sample(t)
+	fails := func(what string, p Proof) {
+		if _, err := Verify(t.Context(), p.Encode(), lab.Authority.Public()); err == nil {
+			t.Errorf("it passes with %s", what)
+		}
+	}
+	fails("another finding", Proof{claim.FindingOf("bug", "fixed", ""), p.Records, p.Blocks})
+	fails("no enrolment", Proof{p.Finding, nil, p.Blocks})
+	fails("a record twice", Proof{p.Finding, slices.Repeat(p.Records, 2), p.Blocks})
+	fails("a block twice", Proof{p.Finding, p.Records, slices.Repeat(p.Blocks[:1], 2)})
+	fails("no parent", Proof{p.Finding, p.Records, p.Blocks[1:]})
+	fails("nothing", Proof{Finding: p.Finding})
+	for _, signed := range [][]byte{p.Records[0], p.Blocks[1].Payload, p.Blocks[1].Signature[:]} {
+		for i := 0; i < len(signed); i += 7 {
+			signed[i] ^= 1
+			fails("a signed byte changed", p)
+			signed[i] ^= 1
+		}
+	}
+}
+
+func TestAResavedFileSaysWhatHappened(t *testing.T) {
+	p, _ := sample(t)
+	for _, file := range [][]byte{append([]byte("\ufeff"), p.Encode()...), bytes.ReplaceAll(p.Encode(), []byte("\n"), []byte("\r\n"))} {
+		if _, err := Decode(file); !errors.Is(err, errResaved) {
+			t.Errorf("%.20q gives %v", file, err)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	p, _ := sample(f)
+	f.Add(p.Encode())
+	f.Add(Proof{}.Encode())
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if p, err := Decode(file); err == nil && !bytes.Equal(p.Encode(), file) {
+			t.Fatal("a proof has two spellings")
+		}
+		p, err := Decode(Proof{Records: [][]byte{file}, Blocks: []claim.Block{{Payload: file}}}.Encode())
+		if err != nil || !bytes.Equal(p.Records[0], file) || !bytes.Equal(p.Blocks[0].Payload, file) {
+			t.Fatalf("it reads back as %+v, %v", p, err)
+		}
+	})
+}

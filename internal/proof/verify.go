@@ -1,0 +1,81 @@
+package proof
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// Caveat is what no proof can show.
+const Caveat = "It cannot prove that no retraction exists: a retraction, void, revocation, resolve or earlier report of a run may have been left out, or made since."
+
+// Report is what a sound proof shows. All of it is worked out from signed bytes.
+type Report struct {
+	Finding   string           `json:"finding"`
+	Subject   string           `json:"subject"`
+	Verdict   string           `json:"verdict"`
+	Body      string           `json:"body"`
+	Count     int              `json:"count"`
+	OpenCount int              `json:"open_count"`
+	Nodes     int              `json:"nodes"`
+	Witnesses []client.Witness `json:"witnesses"`
+	Blocks    int              `json:"blocks"`
+	Records   int              `json:"records"`
+	Authority string           `json:"authority"`
+	Caveat    string           `json:"caveat"`
+}
+
+// ParseAuthority reads a key as a node's status gives it.
+func ParseAuthority(text string) (sig.PublicKey, error) {
+	key, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(key) != len(sig.PublicKey{}) {
+		return sig.PublicKey{}, errors.New("a lab's key is 64 hex digits: the authority in `echomem status`")
+	}
+	return sig.PublicKey(key), nil
+}
+
+// Verify checks a file against the key of a lab's authority, and counts its finding.
+func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report Report, err error) {
+	p, err := Decode(file)
+	if err != nil {
+		return report, err
+	}
+	claims, err := p.claims()
+	if err != nil {
+		return report, err
+	}
+	registry := identity.NewRegistry(authority)
+	if _, err := registry.Add(p.Records...); err != nil {
+		return report, fmt.Errorf("the trusted key did not sign its records: %w", err)
+	}
+	if !slices.EqualFunc(p.Records, registry.View().RecordsBearingOn(claims), bytes.Equal) {
+		return report, errors.New("its records are not those that bear on its claims")
+	}
+	err = withScratch(registry, func(s scratch) error {
+		if err := s.accept(ctx, p.Blocks); err != nil {
+			return err
+		}
+		f, witnesses, err := s.Finding(p.Finding)
+		if err != nil {
+			return fmt.Errorf("finding %s: %w", p.Finding, err)
+		}
+		report = Report{
+			Finding: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
+			Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, Witnesses: []client.Witness{},
+			Blocks: len(p.Blocks), Records: len(p.Records), Authority: hex.EncodeToString(authority[:]), Caveat: Caveat,
+		}
+		for _, w := range witnesses {
+			report.Witnesses = append(report.Witnesses, client.Witness{Origin: w.Origin, ID: w.ID.String()})
+		}
+		return nil
+	})
+	return report, err
+}
