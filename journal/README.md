@@ -23,8 +23,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ## Design
 
+- [Following every claim](design/following-every-claim.md)
+
 ### Claims and records
 
+- [A proof that a vendor can check with no node](design/a-proof-for-a-vendor.md)
 - [The block format](design/block-format.md)
 - [A default time that follows a retraction](design/default-time.md)
 - [Who belongs to the lab](design/identity.md)
@@ -693,6 +696,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1032. A dry run gave 503 in a large store](bugs/1032-a-dry-run-gives-503-at-size.md)
 - [1033. `min_count` between levels, and the first search, were slow in a large store](bugs/1033-min-count-and-first-search-at-size.md)
 - [1034. Years of records slowed every change](bugs/1034-years-of-records.md)
+- [1040. MCP did not fit common hosts](bugs/1040-mcp-did-not-fit-common-hosts.md)
+- [1042. A Python stream could not be closed from another thread](bugs/1042-a-python-stream-could-not-be-closed-from-another-thread.md)
+- [1043. `claims --json` held the whole list](bugs/1043-claims-json-held-the-whole-list.md)
+- [The page hid what triage needs](bugs/1044-the-page-hid-what-triage-needs.md)
 - [1120. A crowded lab stores half of its capacity in a heavy overload (open)](bugs/1120-a-crowded-lab-stores-half-in-an-overload.md)
 - [1121. A quiet publish waits where every core is full (open)](bugs/1121-a-quiet-publish-waits-on-full-cores.md)
 - [1200. Excerpts of a process that goes on after an error counted twice](bugs/1200-excerpts-of-a-recovering-process.md)
