@@ -15,6 +15,8 @@ import (
 type ClaimQuery struct {
 	Finding *claim.FindingID
 	Agent   string
+	// On is one of the claim's parents. About is one of the ids that an observation or a derivation says it concerns.
+	On, About *claim.ID
 	// Since and Until bound the id's clock to [Since, Until). 0 is no bound.
 	Since, Until uint64
 	// Pending lists the pool in place of the accepted claims.
@@ -38,8 +40,12 @@ func (q *ClaimQuery) matches(id claim.ID, agent string) bool {
 	return (q.Agent == "" || q.Agent == agent) && id.Clock() >= q.Since && (q.Until == 0 || id.Clock() < q.Until)
 }
 
-// Claims returns a page of claims and the cursor of the next, or "". A finding's
-// or an enrolment's claims come in order of acceptance, and others in id order.
+func (q *ClaimQuery) cites(parents, about []claim.ID) bool {
+	return (q.On == nil || slices.Contains(parents, *q.On)) && (q.About == nil || slices.Contains(about, *q.About))
+}
+
+// Claims returns a page of claims and the cursor of the next, or "". Those of a finding or an
+// enrolment, or on or about a claim, come in order of acceptance, and others in id order.
 func (q *Queries) Claims(ctx context.Context, query ClaimQuery) (claims []Resolved, next string, err error) {
 	err = q.Read(ctx, func(v *View) error {
 		l, err := query.source(v)
@@ -61,6 +67,14 @@ func (q *ClaimQuery) source(v *View) (list, error) {
 		return emptyList, nil // a pending claim is in no finding
 	case q.Pending:
 		return v.waitingList(q.Agent), nil
+	case q.About != nil:
+		return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error { return v.Index.EachAbout(q.About, from, fn) }), nil
+	case q.On != nil:
+		parent, held, err := v.SeqOf(q.On)
+		if !held {
+			return emptyList, err
+		}
+		return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error { return v.Index.EachOn(parent, from, fn) }), nil
 	case q.Finding != nil:
 		finding, found, err := v.Index.Find(q.Finding)
 		if !found {
@@ -119,11 +133,11 @@ func (q *ClaimQuery) pick(v *View, seq uint64) (Resolved, bool, error) {
 	if err != nil {
 		return Resolved{}, false, err
 	}
-	if signer, _ := v.Signers.Signer(h.Enrolment); !q.matches(h.ID, signer.Origin) {
+	if signer, _ := v.Signers.Signer(h.Enrolment); !q.matches(h.ID, signer.Origin) || !q.cites(h.Parents, h.About) {
 		return Resolved{}, false, nil
 	}
 	r, err := v.resolveHeld(seq, h)
-	return r, true, err
+	return r, q.Finding == nil || r.Finding == *q.Finding, err
 }
 
 func (q *ClaimQuery) pickPending(v *View, slot uint64) (Resolved, bool, error) {
@@ -135,5 +149,5 @@ func (q *ClaimQuery) pickPending(v *View, slot uint64) (Resolved, bool, error) {
 		return Resolved{}, false, err
 	}
 	r, err := v.resolveWaiting(waiting)
-	return r, q.matches(r.ID, r.Agent), err
+	return r, q.matches(r.ID, r.Agent) && q.cites(r.Parents, r.About), err
 }

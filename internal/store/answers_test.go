@@ -71,6 +71,7 @@ func (w *world) check(s *Store, delivered []*made) {
 		w.checkFindings(s, o)
 		w.checkQueries(s, o)
 		w.checkLists(s, o)
+		w.checkCitations(s, accepted, pending)
 		w.checkAgents(s, accepted)
 	}
 }

@@ -229,6 +229,7 @@ func (w *world) grow(n int) []*made {
 				c.Run = pick(rng, "", "", "run-1", "run-2", "run-10", fmt.Sprint(rng.Uint64()))
 			}
 		}
+		w.concern(&c)
 		w.make(by, w.inVersion6(c, "run-1", "run-2", "run-10", "file"), parents...)
 	}
 	return slices.Clone(w.claims[start:])

@@ -43,6 +43,7 @@ func (w *Writer) apply(e *Entry) (err error) {
 	var b rawRow
 	b.encode(&r)
 	w.rows.Append(b[:])
+	w.cite(e)
 	w.page = append(w.page, r.Signer)
 	if pageOf(r.Seq+1) == r.Seq+1 {
 		w.turnPage()

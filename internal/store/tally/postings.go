@@ -19,6 +19,8 @@ const (
 	listOfRetractions                 // all the claims that Shake; the value has the signer, and leads to the finding
 	listOfTags                        // the claims of a large finding: see postTag
 	listOfRebirths                    // the epochs at which a finding's birth has moved; the value has the clock that it had before
+	listOfCitations                   // the sheets in which a bucket of parents has children: see citations.go
+	listOfAbout                       // the claims that are about an id
 
 	// These fall.
 	listOfBlocks     // the catalogue's blocks

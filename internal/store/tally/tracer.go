@@ -76,13 +76,16 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 		return func(key, value []byte) (_ []byte, lives bool) {
 			kind, number, seq := parsePostingKey(key)
 			switch kind {
-			case listOfMarks, listOfConclusions, listOfRetractions, listOfTags:
+			case listOfMarks, listOfConclusions, listOfRetractions, listOfTags, listOfAbout:
 				return value, !ix.held.WasDropped(seq)
 			case listOfRebirths:
 				return value, !dead(number)
 			case listOfSigners:
 				rest, lives = appendPlaces(rest[:0], seq, value, ix.held.WasDropped)
 				return rest, lives
+			case listOfCitations:
+				rest = appendCitations(rest[:0], seq, value, ix.held.WasDropped)
+				return rest, len(rest) > 0
 			case listOfFirstLevel:
 				return value, slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
 			case listOfBlocks, listOfVerdict:

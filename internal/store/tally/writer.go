@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -38,7 +39,8 @@ type Writer struct {
 	Meter        Meter
 	signers      signerTable
 	findingCount uint64
-	shelf        []uint64 // the closed blocks that have no filters yet
+	shelf        []uint64   // the closed blocks that have no filters yet
+	citations    []citation // those of the last sheet
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
 
@@ -95,7 +97,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	w.signers.refresh()
 	w.signers.Arrivals.restart(w.arrival())
 	w.retractedBelow = w.Claims()
-	return w, w.loadPage()
+	return w, cmp.Or(w.loadPage(), w.loadCitations())
 }
 
 // Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, for each
