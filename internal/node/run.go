@@ -201,12 +201,16 @@ func (n *node) open(ctx context.Context) (*parts, error) {
 	if err := n.markStore(); err != nil && !disk.IsUnwritable(err) {
 		return nil, err
 	}
+	var queries *query.Queries
+	var collector *retention.Collector
+	options.Opened = func(s *store.Store) {
+		queries = query.New(s)
+		collector = retention.NewCollector(s, queries, n.registry.Policy, n.Log)
+	}
 	s, err := store.Open(options)
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
-	queries := query.New(s)
-	collector := retention.NewCollector(s, queries, n.registry.Policy, n.Log)
 	n.registry.OnChange(s.SignersChanged)
 	n.registry.OnFull(s.DiskFilled)
 	s.SignersChanged() // for any record that came while the store opened

@@ -40,6 +40,7 @@ type Sweep struct {
 var (
 	Collect   func(context.Context, *Store, Sweep) error
 	DropOnly  func(context.Context, *Store, Sweep) error
+	Resume    func(*Store, Sweep) // takes up the sweep's policy, as a node does when it starts
 	HorizonOf func(*Store) uint64
 	Holders   func(s *Store, policy identity.Retention, now uint64) (map[string]uint64, error)
 	ErrStale  error

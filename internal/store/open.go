@@ -63,13 +63,16 @@ func Open(o Options) (*Store, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.workers.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
-	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) })
 	s.workers.Go(func() { s.manifest.KeepFlushed(ctx) })
 	if err := s.takeBackHidden(ctx); err != nil { // before anything is reclaimed
 		return nil, errors.Join(err, s.Close())
 	}
 	s.startMender(ctx)
+	if o.Opened != nil {
+		o.Opened(s)
+	}
+	s.workers.Go(func() { s.work(ctx, s.wantRelease, func() error { return s.tendPool(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.wantReclaim, func() error { return s.reclaim(ctx) }) })
 	s.workers.Go(func() { s.work(ctx, s.stranded.wanted, func() error { s.ExpireStranded(ctx); return nil }) })
 	s.workers.Go(func() { s.scrub(ctx) })

@@ -40,8 +40,18 @@ func TestAnOldCopyWhoseParentComesIsAcceptedOnlyIfThePolicyKeepsIt(t *testing.T)
 	w.equal("the collection", collect(t, s, sweep), outcome{})
 	young := []*made{w.relay(3, lone), w.relay(3, cited)}
 	fromPeer(young...)
-	fromPeer(witness, conclusion, second, counted, lone)
-	for _, s := range []*Store{s, w.open(fs.Kill())} {
+	s.stop() // so that the first kill comes before the pool is compacted
+	s.workers.Wait()
+	_, err := s.Ingest(blocksOf(witness, conclusion, second, counted, lone), IngestOptions{Source: 2})
+	must(t, err)
+	killed := func() *Store {
+		o := w.options(fs.Kill())
+		o.Opened = func(s *Store) { Resume(s, sweep) }
+		return open(t, o)
+	}
+	early := killed()
+	must(t, s.tendPool(t.Context()))
+	for _, s := range []*Store{s, early, w.open(fs.Kill())} {
 		settle(t, s)
 		w.holds(s, "a copy that the policy keeps", true, append(kept, young...)...)
 		w.holds(s, "one that it drops", false, expired...)

@@ -15,8 +15,12 @@ func init() {
 	collector := func(s *store.Store, policy identity.Policy) *retention.Collector {
 		return retention.NewCollector(s, query.New(s), func() identity.Policy { return policy }, slog.New(slog.DiscardHandler))
 	}
+	policyOf := func(sweep store.Sweep) identity.Policy {
+		return identity.Policy{Retention: sweep.Policy, Issued: 1, Loosened: sweep.Loosened}
+	}
+	store.Resume = func(s *store.Store, sweep store.Sweep) { collector(s, policyOf(sweep)) }
 	store.DropOnly = func(ctx context.Context, s *store.Store, sweep store.Sweep) error {
-		policy := identity.Policy{Retention: sweep.Policy, Issued: 1, Loosened: sweep.Loosened}
+		policy := policyOf(sweep)
 		c := collector(s, policy)
 		for _, verb := range []retention.Verb{retention.Mark, retention.Drop, retention.Settle} {
 			task := retention.Task{Verb: verb, Cut: retention.Cut{Policy: 1, Horizon: sweep.Horizon, Far: sweep.Far}, Policy: policy, Leads: true, Strict: sweep.Strict, ExactUnder: sweep.ExactUnder}
