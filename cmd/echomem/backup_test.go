@@ -257,6 +257,29 @@ func TestForgettingKeepsTheLastSoundSnapshot(t *testing.T) {
 	}
 }
 
+func TestForgettingKeepsWhatStandsInForADamagedOldSnapshot(t *testing.T) {
+	b := newBackedUp(t)
+	ids := b.observe(100, year(2021))
+	b.add()
+	b.follow(client.Relay, ids[7])
+	b.add()
+	earlier := b.files()
+	b.expireAllBut(2)
+	b.add() // moves the survivors to a new pack
+	then := time.Now()
+	folder := b.damage(func(path string) bool { return strings.Contains(path, "/packs/") && earlier[path].IsZero() })
+	b.observe(1, time.Now()) // or the repair would write the same pack again
+	if _, err := folder.Add(t.Context(), b.node, true, noProgress); err != nil {
+		t.Fatal(err)
+	}
+	if gone, err := folder.Forget(t.Context(), then); err != nil || gone.Snapshots != 1 || gone.Kept != 3 {
+		t.Errorf("with the oldest snapshot that stays damaged, it forgot %+v: %v", gone, err)
+	}
+	if gone, err := folder.Forget(t.Context(), time.Now()); err != nil || gone.Kept != 1 {
+		t.Errorf("once that one is too old, it forgot %+v: %v", gone, err)
+	}
+}
+
 func TestForgettingFreesWhatHasExpiredAndKeepsTheSurvivors(t *testing.T) {
 	b := newBackedUp(t)
 	ids := b.observe(3000, year(2021))

@@ -13,4 +13,6 @@ So it now costs about as much as a `--check`. It reads under the shared lock, so
 
 **A second way,** found by another model that read the fix. `--repair` through a node that had lost the same claims left the damaged pack out, so its snapshot looked whole, and the next forget deleted the sound one. Such a repair now fails, and the same test covers it.
 
-**Corners with no case,** both seen only by reading. If the damage is in a pack's list of keys, and the node has lost those claims without knowing it, nothing tells that they are lacking. And if the oldest snapshot that stays is damaged, a forget may delete the only sound copy of claims that have since expired.
+**A third way.** If the oldest snapshot that stayed was damaged, a forget could delete the only sound copy of claims that had since expired. It now reads that one too, and for each damaged file keeps the newest older snapshot that does without it. The test is `TestForgettingKeepsWhatStandsInForADamagedOldSnapshot`.
+
+**A corner with no case,** seen only by reading. If the damage is in a pack's list of keys, and the node has lost those claims without knowing it, nothing tells that they are lacking.

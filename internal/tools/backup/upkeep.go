@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -112,27 +111,6 @@ func (s *survey) eachFile(ctx context.Context, fn func(file string) error) error
 	return readers.Wait()
 }
 
-// soundNewest reads all of the newest snapshot, if there is one, and returns its file. Runs go on meanwhile.
-func (f *Folder) soundNewest(ctx context.Context) (newest string, err error) {
-	err = f.withSnapshots(ctx, false, func(files []string) error {
-		if len(files) == 0 {
-			return nil
-		}
-		newest = files[len(files)-1]
-		s, err := f.survey(ctx, []string{newest})
-		if err != nil {
-			return err
-		}
-		return s.eachFile(ctx, func(file string) error {
-			if _, err := f.read(file); err != nil {
-				return errors.New("nothing was deleted, since the newest snapshot is damaged and an older one may have its claims; run --repair first")
-			}
-			return nil
-		})
-	})
-	return newest, err
-}
-
 // mendCopies writes again each damaged file that has a sound twin.
 func (f *Folder) mendCopies(ctx context.Context) error {
 	for _, kind := range []string{dictionaries, records, trees, snapshots} {
@@ -147,66 +125,4 @@ func (f *Folder) mendCopies(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// Forgotten counts what Forget has deleted, and the snapshots that it has kept.
-type Forgotten struct {
-	Snapshots int   `json:"forgotten"`
-	Kept      int   `json:"kept"`
-	Bytes     int64 `json:"bytes"`
-}
-
-// Forget deletes old snapshots, and then every file that no other needs. It keeps the last one from before a time
-// whose node lacked nothing, and all that follow. So the lab can still be restored as it was at that time.
-// It always keeps one that it has just read whole.
-func (f *Folder) Forget(ctx context.Context, before time.Time) (forgotten Forgotten, err error) {
-	sound, err := f.soundNewest(ctx)
-	if err != nil {
-		return forgotten, err
-	}
-	remove := func(files []string) error {
-		for _, file := range files {
-			freed, err := f.remove(file)
-			forgotten.Bytes += freed
-			if err = errors.Join(err, ctx.Err()); err != nil {
-				return err
-			}
-		}
-		return f.sync()
-	}
-	err = f.withSnapshots(ctx, true, func(files []string) error {
-		first := f.firstToKeep(files[:slices.Index(files, sound)+1], before)
-		kept, err := f.survey(ctx, files[first:])
-		if err != nil {
-			return err
-		} else if kept.blind {
-			return errors.New("nothing was deleted, since a snapshot that would stay is damaged, and any file may be part of it")
-		}
-		forgotten.Snapshots, forgotten.Kept = first, len(files)-first
-		if err := remove(files[:first]); err != nil {
-			return err
-		}
-		for _, kind := range []string{unfinished, packs, trees, dictionaries, records} {
-			all, err := f.list(kind)
-			if err = errors.Join(err, remove(slices.DeleteFunc(all, func(file string) bool { return kept.files[file] }))); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return forgotten, err
-}
-
-func (f *Folder) firstToKeep(files []string, before time.Time) (first int) {
-	var newest int64 // a slow run may end after a later one
-	for i, file := range files {
-		s, err := f.snapshot(file)
-		if s.Time >= before.UnixMicro() {
-			break
-		} else if err == nil && s.Root.Lacking == 0 && s.Time >= newest {
-			first = i
-		}
-		newest = max(newest, s.Time)
-	}
-	return first
 }

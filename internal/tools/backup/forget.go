@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Forgotten counts what Forget has deleted, and the snapshots that it has kept.
+type Forgotten struct {
+	Snapshots int   `json:"forgotten"`
+	Kept      int   `json:"kept"`
+	Bytes     int64 `json:"bytes"`
+}
+
+// Forget deletes old snapshots, and then every file that no other needs. It keeps the last one from before a time
+// whose node lacked nothing, and all that follow. So the lab can still be restored as it was at that time.
+// It always keeps one that it has just read whole.
+func (f *Folder) Forget(ctx context.Context, before time.Time) (forgotten Forgotten, err error) {
+	old, err := f.forgettable(ctx, before)
+	if err != nil {
+		return forgotten, err
+	}
+	remove := func(files []string) error {
+		for _, file := range files {
+			freed, err := f.remove(file)
+			forgotten.Bytes += freed
+			if err = errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+		}
+		return f.sync()
+	}
+	err = f.withSnapshots(ctx, true, func(files []string) error {
+		staying := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return slices.Contains(old, file) })
+		kept, err := f.survey(ctx, staying)
+		if err != nil {
+			return err
+		} else if kept.blind {
+			return errors.New("nothing was deleted, since a snapshot that would stay is damaged, and any file may be part of it")
+		}
+		forgotten.Snapshots, forgotten.Kept = len(files)-len(staying), len(staying)
+		if err := remove(old); err != nil {
+			return err
+		}
+		for _, kind := range []string{unfinished, packs, trees, dictionaries, records} {
+			all, err := f.list(kind)
+			if err = errors.Join(err, remove(slices.DeleteFunc(all, func(file string) bool { return kept.files[file] }))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return forgotten, err
+}
+
+func (f *Folder) firstToKeep(files []string, before time.Time) (first int) {
+	var newest int64 // a slow run may end after a later one
+	for i, file := range files {
+		s, err := f.snapshot(file)
+		if s.Time >= before.UnixMicro() {
+			break
+		} else if err == nil && s.Root.Lacking == 0 && s.Time >= newest {
+			first = i
+		}
+		newest = max(newest, s.Time)
+	}
+	return first
+}
+
+// forgettable returns the snapshots that Forget may delete. It reads all of the newest, and of the oldest that stays. Runs go on meanwhile.
+func (f *Folder) forgettable(ctx context.Context, before time.Time) (old []string, err error) {
+	err = f.withSnapshots(ctx, false, func(files []string) error {
+		if len(files) == 0 {
+			return nil
+		}
+		var read sync.Map
+		damaged, err := f.damagedIn(ctx, files[len(files)-1], &read)
+		if err != nil {
+			return err
+		} else if len(damaged) > 0 {
+			return errors.New("nothing was deleted, since the newest snapshot is damaged and an older one may have its claims; run --repair first")
+		}
+		first := f.firstToKeep(files, before)
+		if damaged, err = f.damagedIn(ctx, files[first], &read); err == nil {
+			old, err = f.withoutStandIns(ctx, files[:first], damaged)
+		}
+		return err
+	})
+	return old, err
+}
+
+// damagedIn returns those of a snapshot's files that are damaged. It passes over any that has been read.
+func (f *Folder) damagedIn(ctx context.Context, snapshot string, read *sync.Map) (damaged []string, err error) {
+	s, err := f.survey(ctx, []string{snapshot})
+	if err != nil {
+		return nil, err
+	}
+	var adding sync.Mutex
+	err = s.eachFile(ctx, func(file string) error {
+		if _, again := read.LoadOrStore(file, true); again {
+			return nil
+		}
+		if _, err := f.read(file); err != nil {
+			adding.Lock()
+			defer adding.Unlock()
+			damaged = append(damaged, file)
+		}
+		return nil
+	})
+	return damaged, err
+}
+
+// withoutStandIns leaves out, for each damaged file, the newest snapshot that does without it, which may have its claims elsewhere.
+func (f *Folder) withoutStandIns(ctx context.Context, files, damaged []string) ([]string, error) {
+	for i := len(files) - 1; i >= 0 && len(damaged) > 0; i-- {
+		s, err := f.survey(ctx, files[i:i+1])
+		if err != nil {
+			return nil, err
+		}
+		shared := slices.DeleteFunc(damaged, func(file string) bool { return !s.blind && !s.files[file] })
+		if len(shared) < len(damaged) {
+			files, damaged = slices.Delete(files, i, i+1), shared
+		}
+	}
+	return files, nil
+}
