@@ -724,3 +724,4 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
 - [1541. The index outgrows a total when drops come fast (open)](bugs/1541-the-index-outgrows-a-total.md)
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)
+- [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)
