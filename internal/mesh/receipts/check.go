@@ -84,7 +84,7 @@ func (t *Table) moveWatermarks() {
 	}
 	t.open = slices.DeleteFunc(t.open, func(r *receipt) bool {
 		rank, known := t.rankOf(r)
-		if r.ids != nil && r.held == len(r.ids) || t.links.Now() >= r.born+keep || known && r.sealedBy <= t.coverage.Covered(rank) {
+		if r.ids != nil && r.held == len(r.ids) || t.links.Now() >= r.born+keep || known && r.precedes(t.coverage.Covered(rank), t.links.Now()) {
 			return true
 		}
 		if known {

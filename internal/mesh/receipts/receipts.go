@@ -54,8 +54,8 @@ type receipt struct {
 	name
 	// ids is nil if the claims are not named. Only being in sync then shows that they are held.
 	ids []claim.ID
-	// It was sealed no later than sealedBy, came at cameAt, and its age counts from born.
-	sealedBy, cameAt, born time.Duration
+	// It came at cameAt, and its age counts from born.
+	cameAt, born time.Duration
 	// floor is its node's mark as it came. The watermark stays there until this node holds its claims.
 	floor time.Duration
 	// The first held of ids are accepted here.
@@ -63,6 +63,11 @@ type receipt struct {
 	// logged says which trees' logs have it, and from by which links it came.
 	logged [wire.Trees]bool
 	from   [wire.Trees]*neighbour
+}
+
+// precedes reports whether r was surely sealed before a watermark. Its age may have been counted by fast clocks, and the watermark's by slow ones.
+func (r *receipt) precedes(watermark, now time.Duration) bool {
+	return (now-r.born)/11*9 >= now-watermark
 }
 
 // tree is the receipts that have come along one tree.
@@ -164,7 +169,7 @@ func (t *Table) sealOne(ids []claim.ID) {
 
 func (t *Table) add(told wire.Receipt) *receipt {
 	now := t.links.Now()
-	r := &receipt{name: name{told.Node, told.Serial}, ids: told.IDs, sealedBy: now - told.Age/11*9, cameAt: now, born: now - told.Age}
+	r := &receipt{name: name{told.Node, told.Serial}, ids: told.IDs, cameAt: now, born: now - told.Age}
 	t.byName[r.name], t.ids = r, t.ids+len(r.ids)
 	return r
 }
