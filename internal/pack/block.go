@@ -39,14 +39,25 @@ func (c *lengthCode) of(length uint32) number {
 	return number{uint8(c.exact) + uint8(i), uint8(bits.TrailingZeros32(c.least[i+1] - c.least[i])), length - c.least[i]}
 }
 
+// meaning returns the least length that a symbol stands for, and how many low bits follow it.
+func (c *lengthCode) meaning(symbol int) (least int32, lowBits uint8) {
+	i := symbol - int(c.exact)
+	if i < 0 {
+		return int32(symbol), 0
+	}
+	return int32(c.least[i]), c.of(c.least[i]).lowBits
+}
+
 func (s sequence) numbers() (offset, length, literals number) {
 	log := uint8(bits.Len32(s.offset) - 1)
 	return number{log, log, s.offset}, matchLengthCode.of(s.length - 3), literalLengthCode.of(s.literals)
 }
 
-// appendSequences writes a block's second section, in the dictionary's tables.
+// repeatAllTables says that a block's sequences are in the dictionary's tables.
+const repeatAllTables = 0xfc
+
+// appendSequences writes a block's second section.
 func appendSequences(b []byte, all []sequence, tables *[3]fse) []byte {
-	const repeatAllTables = 0xfc
 	switch n := len(all); {
 	case n == 0:
 		return append(b, 0)
@@ -76,20 +87,19 @@ func appendSequences(b []byte, all []sequence, tables *[3]fse) []byte {
 
 // appendLiterals writes a block's first section, in the dictionary's Huffman table if that is shorter.
 func appendLiterals(b, literals []byte, table *huff0.Scratch) []byte {
-	const raw, treeless = 0, 3
 	n := uint64(len(literals))
 	section := func(header uint64, size int, content []byte) []byte {
 		return append(binary.LittleEndian.AppendUint64(b, header)[:len(b)+size], content...)
 	}
 	if n < 1<<10 {
 		if coded, _, err := huff0.Compress1X(literals, table); err == nil && len(coded)+2 < len(literals) {
-			return section(treeless|n<<4|uint64(len(coded))<<14, 3, coded)
+			return section(treelessLiterals|n<<4|uint64(len(coded))<<14, 3, coded)
 		}
 	} else if coded, _, err := huff0.Compress4X(literals, table); err == nil {
-		return section(treeless|3<<2|n<<4|uint64(len(coded))<<22, 5, coded)
+		return section(treelessLiterals|3<<2|n<<4|uint64(len(coded))<<22, 5, coded)
 	}
 	if n < 32 {
-		return section(raw|n<<3, 1, literals)
+		return section(rawLiterals|n<<3, 1, literals)
 	}
-	return section(raw|3<<2|n<<4, 3, literals)
+	return section(rawLiterals|3<<2|n<<4, 3, literals)
 }

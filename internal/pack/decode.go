@@ -2,45 +2,194 @@ package pack
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"slices"
 	"sync"
 
 	"tallowreach.example/echomem/claim"
 )
 
 // A payload's code is its noise's size as a varint, its noise, and its text as one compressed block of zstd (RFC 8878)
-// less the block's header. To read it, the headers are put back:
+// less the block's header. Before that text come the dictionary's, and then the payloads that the code leans on.
+//
+// The decoder reads only such blocks as the encoder writes: in the dictionary's tables, and with no copy that runs off its
+// end. The library takes twice as long over them: see journal/design/a-decoder-for-one-claim.md.
 const (
-	// zstdHeader begins a frame with a window of 4 MiB, for dictionary number 1.
-	zstdHeader = "\x28\xb5\x2f\xfd\x01\x60\x01"
-	// The kinds of block. A raw one holds each payload that a code leans on.
-	rawBlock, lastCompressedBlock = 0, 5
 	// longestText is the most that one block holds.
 	longestText = 128 << 10
+	// Bytes are copied a stride at a time, so whatever they are copied from or to has that many more.
+	stride = 32
 )
 
-type decoderRoom struct{ frame, text []byte }
+// step is a sequence as it is carried out. Its copy is from a place in the text or, if that is negative, before the end of the dictionary's.
+type step struct{ literals, length, from int32 }
 
-var decoderRooms = sync.Pool{New: func() any { return &decoderRoom{text: make([]byte, 0, mostShared+longestText+64)} }}
-
-func appendBlockHeader(frame []byte, kind, size int) []byte {
-	return append(frame, byte(size<<3|kind), byte(size>>5), byte(size>>13))
+// decoder is the memory that decoding one payload needs.
+type decoder struct {
+	steps    []step
+	literals [longestText + stride]byte
+	text     [mostShared + longestText + stride]byte
 }
 
-// decode fills a payload, and reports whether the code, which may be anybody's, is of one of that size.
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
+// decode fills a payload, and reports whether the code, which may be anybody's, is of one of that size. It looks at up to
+// 8 bytes of the code's capacity.
 func (d *Dictionary) decode(payload, code []byte, earlier []claim.Block) bool {
 	noiseSize, n := binary.Uvarint(code)
 	if d == nil || n <= 0 || noiseSize > uint64(len(code)-n) {
 		return false
 	}
-	room := decoderRooms.Get().(*decoderRoom)
-	defer decoderRooms.Put(room)
-	frame, start := append(room.frame[:0], zstdHeader...), 0
+	r := decoders.Get().(*decoder)
+	defer decoders.Put(r)
+	text, ok := r.block(d, code[n+int(noiseSize):], earlier)
+	return ok && mix(payload, text, code[n:n+int(noiseSize)], d.time)
+}
+
+// block returns the text of one, which is valid until the next.
+func (r *decoder) block(d *Dictionary, block []byte, earlier []claim.Block) (text []byte, ok bool) {
+	literals, rest := cutLiterals(block)
+	start := 0
 	for i := range earlier {
-		text := earlier[i].Payload
-		frame, start = append(appendBlockHeader(frame, rawBlock, len(text)), text...), start+len(text)
+		start += copy(r.text[start:mostShared], earlier[i].Payload)
 	}
-	noise, block := code[n:n+int(noiseSize)], code[n+int(noiseSize):]
-	room.frame = append(appendBlockHeader(frame, lastCompressedBlock, len(block)), block...)
-	text, err := d.decoder.DecodeAll(room.frame, room.text)
-	return err == nil && mix(payload, text[start:], noise, d.time)
+	if !r.readSequences(&d.states, rest) {
+		return nil, false
+	}
+	end, used := r.locate(d.known, start)
+	if end < 0 || used > literals.count || end+literals.count-used > start+longestText {
+		return nil, false
+	}
+	prefetch(&d.known[:len(d.known)+1][len(d.known)], r.steps)
+	if !literals.read(r.literals[:literals.count], &d.huffmanTable) {
+		return nil, false
+	}
+	r.carryOut(d.known, start)
+	return r.text[start : end+copy(r.text[end:], r.literals[used:literals.count])], true
+}
+
+// bitsIn returns the length of a stream that is read backwards, from below its highest set bit. It is negative if there is none.
+func bitsIn(stream []byte) int {
+	if len(stream) == 0 || stream[len(stream)-1] == 0 {
+		return -1
+	}
+	return 8*len(stream) - 1 - bits.LeadingZeros8(stream[len(stream)-1])
+}
+
+// bitsFrom returns at least 57 bits of a stream, from a place on.
+func bitsFrom(stream []byte, at int) uint64 {
+	return binary.LittleEndian.Uint64(stream[at>>3:at>>3+8:at>>3+8]) >> (at & 7)
+}
+
+// readSequences reads a block's second section into steps, each with its offset as it was written.
+func (r *decoder) readSequences(tables *[len(numbers)]stateTable, b []byte) bool {
+	var n int
+	switch {
+	case len(b) < 4:
+		r.steps = r.steps[:0]
+		return string(b) == "\x00"
+	case b[0] < 128:
+		n, b = int(b[0]), b[1:]
+	case b[0] < 255:
+		n, b = int(b[0]-128)<<8|int(b[1]), b[2:]
+	default:
+		n, b = int(binary.LittleEndian.Uint16(b[1:]))+0x7f00, b[3:]
+	}
+	r.steps = slices.Grow(r.steps[:0], n)[:n]
+	return n > 0 && b[0] == repeatAllTables && readSteps(r.steps, tables, b[1:])
+}
+
+func readSteps(steps []step, tables *[len(numbers)]stateTable, stream []byte) bool {
+	at := bitsIn(stream) - offsetsLog - 2*lengthsLog
+	if at < 0 {
+		return false
+	}
+	v := bitsFrom(stream, at)
+	length := &tables[matchLengths][v%(1<<lengthsLog)]
+	offset := &tables[offsets][v>>lengthsLog%(1<<offsetsLog)]
+	literals := &tables[literalLengths][v>>(lengthsLog+offsetsLog)%(1<<lengthsLog)]
+	for i := range steps {
+		at -= int(literals.lowBits + length.lowBits + offset.lowBits)
+		if at < 0 {
+			return false
+		}
+		s, v := &steps[i], bitsFrom(stream, at)
+		s.literals, v = literals.value(v)
+		s.length, v = length.value(v)
+		s.from, _ = offset.value(v)
+		if i == len(steps)-1 {
+			break
+		}
+		at -= int(literals.nextBits + length.nextBits + offset.nextBits)
+		if at < 0 {
+			return false
+		}
+		offset, v = tables[offsets].after(offset, bitsFrom(stream, at))
+		length, v = tables[matchLengths].after(length, v)
+		literals, _ = tables[literalLengths].after(literals, v)
+	}
+	return at == 0
+}
+
+// locate turns the steps' offsets into places, for a text that starts at one. It returns where the last copy ends, or -1
+// if any is out of bounds, and how many literals come before that.
+func (r *decoder) locate(known []byte, at int) (end, literals int) {
+	last, second, third := int(firstRepeats[0]), int(firstRepeats[1]), int(firstRepeats[2])
+	steps := r.steps
+	for i := range steps {
+		s := &steps[i]
+		switch repeat := s.from - min(s.literals, 1); {
+		case s.from > 3:
+			last, second, third = int(s.from)-3, last, second
+		case repeat == 1:
+			last, second = second, last
+		case repeat == 2:
+			last, second, third = third, last, second
+		case repeat == 3:
+			return -1, 0
+		}
+		from := at + int(s.literals) - last
+		s.from, at, literals = int32(from), at+int(s.literals+s.length), literals+int(s.literals)
+		if at > mostShared+longestText || from < -len(known) || from^(from+int(s.length)-1) < 0 {
+			return -1, 0
+		}
+	}
+	return at, literals
+}
+
+// carryOut writes the text of steps that have been located.
+func (r *decoder) carryOut(known []byte, at int) {
+	end, literal := len(known), 0
+	known = known[:end+stride]
+	for _, s := range r.steps {
+		copyStrides(r.text[:], at, r.literals[:], literal, int(s.literals))
+		at, literal = at+int(s.literals), literal+int(s.literals)
+		switch from, length := int(s.from), int(s.length); {
+		case from < 0:
+			copyStrides(r.text[:], at, known, end+from, length)
+		case at-from >= min(length, stride):
+			copyStrides(r.text[:], at, r.text[:], from, length)
+		default:
+			for i := range length {
+				r.text[at+i] = r.text[from+i]
+			}
+		}
+		at += int(s.length)
+	}
+}
+
+// half is what the compiler moves in a register.
+type half = [stride / 2]byte
+
+// copyStrides copies at least so many bytes, and at least one stride.
+func copyStrides(dst []byte, to int, src []byte, from, length int) {
+	for end := to + length; ; from += stride {
+		d, s := dst[to:to+stride:to+stride], src[from:from+stride:from+stride]
+		*(*half)(d) = half(s)
+		*(*half)(d[stride/2:]) = half(s[stride/2:])
+		to += stride
+		if to >= end {
+			return
+		}
+	}
 }

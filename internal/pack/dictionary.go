@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"runtime"
 	"slices"
 	"sync"
 	"weak"
@@ -39,11 +38,11 @@ func (id DictionaryID) String() string { return hex.EncodeToString(id[:]) }
 
 // Dictionary is pieces of claims' text, which codes copy from, and the tables that they are written in. It never changes.
 type Dictionary struct {
-	id      DictionaryID
-	stored  []byte
-	size    int // unpacked
-	time    uint64
-	decoder *zstd.Decoder
+	id           DictionaryID
+	stored       []byte
+	content      // whose text has a stride of spare capacity
+	huffmanTable huffmanTable
+	states       [len(numbers)]stateTable
 
 	indexing sync.Mutex // guards index
 	index    weak.Pointer[index]
@@ -64,20 +63,22 @@ func (d *Dictionary) Bytes() []byte { return d.stored }
 func (d *Dictionary) NewerThan(other *Dictionary) bool { return other == nil || d.time > other.time }
 
 // Memory returns about how many bytes the dictionary takes in memory, while nothing is packed with it.
-func (d *Dictionary) Memory() int { return len(d.stored) + d.size + 128<<10 }
+func (d *Dictionary) Memory() int { return len(d.stored) + cap(d.known) + 16<<10 }
 
 // ParseDictionary reads a dictionary's Bytes, which may be anybody's, and keeps no reference to them. Only its ID shows damage.
 func ParseDictionary(stored []byte) (*Dictionary, error) {
-	c, standard, ok := parseContent(stored)
+	c, ok := parseContent(stored)
 	if !ok {
 		return nil, ErrMalformed
 	}
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDicts(standard), zstd.WithDecoderConcurrency(min(runtime.NumCPU(), 8)), zstd.WithDecodeAllCapLimit(true))
-	if err != nil {
-		return nil, ErrMalformed
-	}
+	c.known = slices.Grow(c.known, stride)
 	sum := sha256.Sum256(stored)
-	return &Dictionary{id: DictionaryID(sum[:]), stored: slices.Clone(stored), size: len(standard), time: c.time, decoder: decoder}, nil
+	d := &Dictionary{id: DictionaryID(sum[:]), stored: slices.Clone(stored), content: c}
+	d.huffmanTable.read(c.huffman)
+	for kind := range d.states {
+		d.states[kind].fill(kind, c.distributions[kind])
+	}
+	return d, nil
 }
 
 // content is what a dictionary says.
@@ -105,34 +106,35 @@ func (c *content) stored() []byte {
 	return z.EncodeAll(append(c.appendZstdTables(b), c.known...), nil)
 }
 
-// parseContent also returns the zstd dictionary.
-func parseContent(stored []byte) (c content, standard []byte, ok bool) {
+func parseContent(stored []byte) (c content, ok bool) {
 	if len(stored) > MaxDictionaryBytes {
-		return c, nil, false
+		return c, false
 	}
 	z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(mostContent)) // the options are valid
 	defer z.Close()
-	b, err := z.DecodeAll(stored, nil)
+	var header zstd.Header
+	_ = header.Decode(stored) // it only says how much room to make
+	b, err := z.DecodeAll(stored, make([]byte, 0, min(header.FrameContentSize, mostContent)+stride))
 	if err != nil || len(b) < timeSize {
-		return c, nil, false
+		return c, false
 	}
 	c.time, b = binary.LittleEndian.Uint64(b), b[timeSize:]
 	for kind, n := range numbers {
 		d := make(distribution, n.symbols)
 		size, err := binary.Decode(b, binary.LittleEndian, d)
 		if err != nil || !d.valid(n.log) {
-			return c, nil, false
+			return c, false
 		}
 		c.distributions[kind], b = d, b[size:]
 	}
 	tables := bytes.TrimPrefix(b, []byte(zstdDictionaryHeader))
 	_, rest, err := huff0.ReadTable(tables, nil)
 	if err != nil {
-		return c, nil, false
+		return c, false
 	}
 	c.huffman = tables[:len(tables)-len(rest)]
 	c.known, ok = bytes.CutPrefix(b, c.appendZstdTables(nil))
-	return c, b, ok
+	return c, ok
 }
 
 // index is a dictionary as encoders need it.
@@ -149,10 +151,9 @@ func (d *Dictionary) sharedIndex() *index {
 	if x := d.index.Value(); x != nil {
 		return x
 	}
-	c, _, _ := parseContent(d.stored) // it has been parsed before
-	x := &index{content: c, grams: gramsOf(c.known)}
+	x := &index{content: d.content, grams: gramsOf(d.known)}
 	for kind := range x.tables {
-		x.tables[kind] = newFSE(c.distributions[kind], numbers[kind].log)
+		x.tables[kind] = newFSE(d.distributions[kind], numbers[kind].log)
 	}
 	d.index = weak.Make(x)
 	return x

@@ -28,7 +28,9 @@ func (w *bitWriter) close() []byte {
 // A sequence has three numbers, whose tables are in this order in a dictionary. Each has so many symbols, and 1<<log states.
 const offsets, matchLengths, literalLengths = 0, 1, 2
 
-var numbers = [...]struct{ symbols, log int }{offsets: {23, 8}, matchLengths: {53, 9}, literalLengths: {36, 9}}
+const offsetsLog, lengthsLog = 8, 9
+
+var numbers = [...]struct{ symbols, log int }{offsets: {23, offsetsLog}, matchLengths: {53, lengthsLog}, literalLengths: {36, lengthsLog}}
 
 // distribution is how many of a table's states each symbol has. All have some, so that any sequence can be written.
 type distribution []uint16
@@ -107,4 +109,52 @@ func (t *fse) before(later uint16, symbol uint8, w *bitWriter) uint16 {
 	}
 	w.write(uint32(later), length)
 	return t.states[first+later>>length-share]
+}
+
+// state is one of a table's, as the decoder needs it. It stands for least plus some low bits, and leads to next plus some more.
+type state struct {
+	least             int32
+	next              uint16
+	lowBits, nextBits uint8
+}
+
+type stateTable [1 << lengthsLog]state
+
+// lowest has the mask of so many bits.
+var lowest = func() (masks [256]uint32) {
+	for n := range 32 {
+		masks[n] = 1<<n - 1
+	}
+	return masks
+}()
+
+// value takes the state's low bits from v.
+func (s *state) value(v uint64) (_ int32, rest uint64) {
+	return s.least + int32(uint32(v)&lowest[s.lowBits]), v >> (s.lowBits & 63)
+}
+
+// after takes the bits that lead on from a state.
+func (t *stateTable) after(s *state, v uint64) (_ *state, rest uint64) {
+	return &t[(uint32(s.next)+uint32(v)&lowest[s.nextBits])%uint32(len(t))], v >> (s.nextBits & 63)
+}
+
+// fill makes the table for a kind of number.
+func (t *stateTable) fill(kind int, d distribution) {
+	log := numbers[kind].log
+	spread := newFSE(d, log)
+	for symbol, share := range d {
+		s := state{least: 1 << symbol, lowBits: uint8(symbol)}
+		switch kind {
+		case matchLengths:
+			s.least, s.lowBits = matchLengthCode.meaning(symbol)
+			s.least += 3
+		case literalLengths:
+			s.least, s.lowBits = literalLengthCode.meaning(symbol)
+		}
+		for i, number := range spread.states[spread.first[symbol]:][:share] {
+			s.nextBits = uint8(log + 1 - bits.Len16(share+uint16(i)))
+			s.next = (share+uint16(i))<<s.nextBits - 1<<log
+			t[number-1<<log] = s
+		}
+	}
 }
