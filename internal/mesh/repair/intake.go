@@ -16,16 +16,17 @@ import (
 )
 
 // intake is the blocks that a pull has fetched. The link's reader sets each Supply aside and reads on, while the store
-// works on the oldest few. So reading, checking and accepting run side by side.
+// works on the oldest few. So reading, unpacking, checking and accepting run side by side.
 //
-// Invariant: the first submitted of arrived are with the store, and the first supplied of open have had their last Supply.
+// Invariant: the first begun of arrived are unpacked or being so, and the first submitted of those are with the store.
+// The first supplied of open have had their last Supply.
 type intake struct {
 	// open holds the Fetches that have not ended, oldest first. expected counts their ids.
 	open               []*fetched
 	supplied, expected int
 	// arrived holds the Supplies that have yet to be taken, and frames counts them.
-	arrived           []*arrival
-	submitted, frames int
+	arrived                  []*arrival
+	begun, submitted, frames int
 	// found counts the blocks that have been accepted, and orphans those that lacked a parent.
 	found, orphans int
 }
@@ -41,11 +42,12 @@ const batchFrames = 4
 
 // arrival is one Supply or a few in a row.
 type arrival struct {
-	of   *fetched
-	last bool
-	// releases has, for each Supply, what gives back its memory. They take so many bytes.
-	releases []func()
-	bytes    int
+	of    *fetched
+	last  bool
+	parts []part
+	bytes int // that they take plain
+	// blocks, and the frames of those that came packed, are there once unpacked is set.
+	unpacked bool
 	blocks   []claim.Block
 	packed   []pack.Frame
 	// results are there once ingested is set.
@@ -53,13 +55,21 @@ type arrival struct {
 	results  []store.Result
 }
 
+// part is the blocks of one Supply.
+type part struct {
+	blocks   wire.Blocks
+	contents wire.Contents
+	unpacked *wire.Unpacked
+	release  func() // gives back the memory of blocks
+}
+
 var arrivals = sync.Pool{New: func() any { return new(arrival) }}
 
 func (a *arrival) recycle() {
-	clear(a.releases)
+	clear(a.parts)
 	clear(a.blocks)
 	clear(a.packed)
-	*a = arrival{releases: a.releases[:0], blocks: a.blocks[:0], packed: a.packed[:0]}
+	*a = arrival{parts: a.parts[:0], blocks: a.blocks[:0], packed: a.packed[:0]}
 	arrivals.Put(a)
 }
 
@@ -91,7 +101,7 @@ func (r *Repair) onSupply(s *session, msg *wire.Supply) bool {
 		p.frames++
 		if err != nil {
 			r.links.Shun(s.link, err)
-		} else if n := len(p.arrived); n == p.submitted || r.store.Depth() == 1 || !p.arrived[n-1].absorb(a) {
+		} else if n := len(p.arrived); n == p.begun || r.store.Depth() == 1 || !p.arrived[n-1].absorb(a) {
 			p.arrived = append(p.arrived, a)
 		}
 	})
@@ -116,26 +126,29 @@ func (a *arrival) hold(msg *wire.Supply, held wire.Dictionaries) (err error) {
 	} else if contents.Bytes > wire.MaxSupply {
 		return errors.New("its blocks unpack to more than a Supply may have")
 	}
-	unpacked, err := blocks.Open(contents)
-	if err != nil {
-		return err
+	a.bytes, a.parts = contents.Bytes, append(a.parts, part{blocks: blocks, contents: contents, release: release})
+	return nil
+}
+
+func (a *arrival) unpack() (err error) {
+	for i := range a.parts {
+		p := &a.parts[i]
+		p.unpacked, err = p.blocks.Open(p.contents)
+		if err != nil {
+			return err
+		}
+		a.blocks, a.packed = append(a.blocks, p.unpacked.Blocks...), append(a.packed, p.unpacked.Frames...)
 	}
-	a.releases = append(a.releases, func() {
-		unpacked.Release()
-		release()
-	})
-	a.bytes, a.blocks, a.packed = contents.Bytes, append(a.blocks, unpacked.Blocks...), append(a.packed, unpacked.Frames...)
 	return nil
 }
 
 // absorb adds the next arrival to a, if there is room.
 func (a *arrival) absorb(next *arrival) bool {
-	if a.last || len(a.releases) == batchFrames {
+	if a.last || len(a.parts) == batchFrames {
 		return false
 	}
 	a.last, a.bytes = next.last, a.bytes+next.bytes
-	a.releases, a.blocks = append(a.releases, next.releases...), append(a.blocks, next.blocks...)
-	a.packed = append(a.packed, next.packed...)
+	a.parts = append(a.parts, next.parts...)
 	next.recycle()
 	return true
 }
@@ -143,7 +156,18 @@ func (a *arrival) absorb(next *arrival) bool {
 // ingest keeps the store supplied.
 func (r *Repair) ingest(s *session) {
 	p, l := s.pull, s.link
-	for ; p.submitted < min(len(p.arrived), r.store.Depth()); p.submitted++ {
+	depth := r.store.Depth()
+	for ; p.begun < min(len(p.arrived), depth+depth/2); p.begun++ { // no sooner, or the blocks would leave the cache
+		a := p.arrived[p.begun]
+		var err error
+		r.links.Work(func() { err = a.unpack() }, func() {
+			a.unpacked = err == nil
+			if err != nil {
+				r.links.Shun(l, err)
+			}
+		})
+	}
+	for ; p.submitted < min(p.begun, depth) && p.arrived[p.submitted].unpacked; p.submitted++ {
 		options := store.IngestOptions{Source: l.Hello().Process, Admit: r.host.Admit(cuts.Of(p.heartbeat.Cuts)), RefuseMissing: p.peerLags()}
 		// A node that is filling may get its backlog a few claims at a time, from peers that have only begun.
 		if p.role == backlog || !r.established() && r.seeking() || r.treesAreJoining(l) {
@@ -205,10 +229,11 @@ func (f *fetched) near(index int, clock uint64) int {
 func (r *Repair) takeOldest(s *session) {
 	p, a, found := s.pull, s.pull.arrived[0], 0
 	defer a.recycle()
-	p.arrived, p.submitted, p.waitingSince = slices.Delete(p.arrived, 0, 1), p.submitted-1, r.links.Now()
-	for _, release := range a.releases {
+	p.arrived, p.begun, p.submitted, p.waitingSince = slices.Delete(p.arrived, 0, 1), p.begun-1, p.submitted-1, r.links.Now()
+	for _, part := range a.parts {
 		p.frames--
-		release()
+		part.unpacked.Release()
+		part.release()
 		r.links.Send(s.link, &wire.Taken{}, nil)
 	}
 	for i := range a.results {
