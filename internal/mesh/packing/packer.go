@@ -16,9 +16,11 @@ const (
 	// up for mostSaved, which bounds how long a call takes.
 	bytesPerCore = 6 << 20
 	mostSaved    = 250 * time.Millisecond
-	// A dictionary's index costs 4 MiB, and as much time as packing 2 MB. So only a node that is given over leastRate bytes
+	// A dictionary's index costs up to 8 MiB, and as much time as packing 2 MB. So only a node that is given over leastRate bytes
 	// a second makes one, once it has been given leastWanted more than that. In a large lab, that is the first root alone.
-	leastRate, leastWanted = 8 << 10, 64 << 10
+	leastRate, leastWanted = 32 << 10, 96 << 10
+	// A claim counts for at least usualClaim bytes of those.
+	usualClaim = 1 << 10
 	// shareBytes is the least that is worth another core.
 	shareBytes = 32 << 10
 )
@@ -42,18 +44,19 @@ func NewPacker(cores func() int) *Packer { return &Packer{countCores: cores} }
 
 func perSecond(rate int, d time.Duration) int { return int(float64(rate) * d.Seconds()) }
 
-// steer takes the time that has passed, and reports whether the lab's dictionary should be indexed.
+// steer takes the time that has passed, and reports whether the lab's dictionary should be indexed. The root packs however
+// busy it is, since each claim that it leaves plain is packed by every node.
 func (p *Packer) steer(lab *pack.Dictionary, elapsed time.Duration, root, busy bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.root, p.cores = root, p.countCores()
+	p.root, p.cores, busy = root, p.countCores(), busy && !root
 	rate := p.cores * bytesPerCore
 	p.budget = min(p.budget+perSecond(rate, elapsed), perSecond(rate, mostSaved))
 	if busy {
 		p.budget = 0
 	}
 	p.wanted = min(max(0, p.wanted-perSecond(leastRate, elapsed)), 2*leastWanted)
-	stale := p.dictionary.ID() != lab.ID()
+	stale := lab != nil && p.dictionary.ID() != lab.ID()
 	if stale && !root && p.wanted < leastWanted {
 		p.dictionary = nil
 		clear(p.idle[:])
@@ -77,7 +80,7 @@ func (p *Packer) Pack(blocks []claim.Block) []pack.Frame {
 	d, effort, n, bytes := p.dictionary, pack.Thorough, 0, 0
 	for i := range blocks {
 		size := blocks[i].Size()
-		p.wanted += size
+		p.wanted += max(size, usualClaim)
 		if d != nil && n == i && size <= p.budget && len(blocks[i].Payload) <= claim.MaxPayload {
 			n, bytes, p.budget = n+1, bytes+size, p.budget-size
 		}

@@ -43,7 +43,7 @@ type Table struct {
 	store  Store
 	tree   Tree
 	packer *Packer
-	// newest came at newestAt, and takes the place of current once the lab has had notice.
+	// newest came at newestAt, and takes the place of any current once the lab has had notice.
 	current, newest    *pack.Dictionary
 	newestAt, lookedAt time.Duration
 	// indexing is set while a job readies the packer.
@@ -72,20 +72,18 @@ func (t *Table) Advance() {
 		chosen = uplink.LabDictionary()
 	}
 	if cmp.Or(chosen, t.newest) == nil {
+		t.packer.steer(nil, elapsed, root, false) // or all that it is given meanwhile would pass for a high rate
 		return
 	}
 	if chosen != nil && chosen.ID() != t.newest.ID() {
 		t.newest, t.newestAt = chosen, now
 		t.links.Work(func() { t.store.PutDictionary(chosen) }, func() {})
 	}
-	if now >= t.newestAt+min(mostNotice, noticePerNode*time.Duration(t.links.Roster().Len())) {
+	if t.current == nil || now >= t.newestAt+min(mostNotice, noticePerNode*time.Duration(t.links.Roster().Len())) {
 		t.current = t.newest
 	}
 	for _, child := range children {
 		t.links.OfferAsLab(child, t.newest)
-	}
-	if t.current == nil {
-		return
 	}
 	for _, l := range t.links.All() {
 		if l.Purpose() == wire.Tree || l.Asks() {

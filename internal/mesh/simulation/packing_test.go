@@ -81,7 +81,7 @@ func (w *world) packsWith(number int) {
 				if c < from || n.uplink() == nil || run.Source != n.uplink().process {
 					continue
 				}
-				if by := w.claims[c].publisher; by.process == run.Source && by.store.frames[c].Dictionary == nil {
+				if by := w.claims[c].publisher; by.process == run.Source && by.uplink() != nil && by.store.frames[c].Dictionary == nil && n.store.frames[c].Dictionary == nil {
 					continue
 				}
 				all++
