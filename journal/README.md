@@ -170,6 +170,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### The store
 
+- [A decoder for one claim](design/a-decoder-for-one-claim.md)
 - [A smaller index](design/a-smaller-index.md) (superseded)
 - [An index of 119 bytes a claim](design/an-index-of-119-bytes.md)
 - [The node's record of when it accepted claims](design/arrivals.md)
@@ -724,4 +725,5 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
 - [1541. The index outgrows a total when drops come fast (open)](bugs/1541-the-index-outgrows-a-total.md)
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)
+- [1650. In a heal, a watermark passes a receipt whose claim is not held](bugs/1650-a-watermark-passes-a-receipt.md)
 - [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)

@@ -30,8 +30,8 @@ type dictionaries struct {
 
 	loading sync.Mutex // so that readers which miss together load once
 
-	saving sync.Mutex // held to write or remove files; guards saved
-	saved  map[pack.DictionaryID]bool
+	saving sync.Mutex // held to write or remove files, and to change saved
+	saved  sync.Map   // has the ids of those that are durable
 
 	expected atomic.Pointer[pack.DictionaryID] // put, and not yet used
 }
@@ -80,15 +80,17 @@ func (all *dictionaries) get(id pack.DictionaryID) (_ *pack.Dictionary, unread e
 	return nil, unread
 }
 
-// save makes a dictionary durable, unless this process has already.
+// save makes a dictionary durable, unless this process has already. Then it does not wait for the saving of another.
 func (all *dictionaries) save(d *pack.Dictionary) error {
-	all.saving.Lock()
-	defer all.saving.Unlock()
-	if all.saved[d.ID()] {
+	if _, saved := all.saved.Load(d.ID()); saved {
 		return nil
 	}
+	all.saving.Lock()
+	defer all.saving.Unlock()
 	err := all.write(all.recall(d.ID(), d), func(string) {})
-	all.saved[d.ID()] = err == nil
+	if err == nil {
+		all.saved.Store(d.ID(), nil)
+	}
 	return err
 }
 
@@ -200,6 +202,7 @@ func (l *Log) sweepDictionaries() error {
 			p.mu.Lock()
 			p.Loose = max(p.Loose, s.size.Load()/worthPacking+1)
 			p.mu.Unlock()
+			s.keepsDictionary = true
 		}
 	}
 	all, needed := l.dictionaries, l.neededDictionaries()
@@ -213,9 +216,9 @@ func (l *Log) sweepDictionaries() error {
 		return !slices.Contains(needed, d.ID()) && d.ID() != l.current.Load().ID()
 	})
 	all.mu.Unlock()
-	for id := range all.saved {
-		if !slices.Contains(needed, id) {
-			delete(all.saved, id)
+	for id := range all.saved.Range {
+		if !slices.Contains(needed, id.(pack.DictionaryID)) {
+			all.saved.Delete(id)
 		}
 	}
 	for _, name := range names {

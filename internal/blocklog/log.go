@@ -117,6 +117,8 @@ type segment struct {
 	packed *packedFile
 	// unpackable is set, under rewriting, once Pack has failed on it.
 	unpackable bool
+	// keepsDictionary is set, under rewriting, if Pack is to free it of one that is little used.
+	keepsDictionary bool
 
 	kept       bool // or packed
 	fences     []fence

@@ -28,7 +28,7 @@ func OpenToMend(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}, salt: rand.Uint32(), used: map[pack.DictionaryID]bool{}}
-	l.dictionaries = &dictionaries{fs: fs, dir: dir, saved: map[pack.DictionaryID]bool{}}
+	l.dictionaries = &dictionaries{fs: fs, dir: dir}
 	l.setSegments(nil)
 	if err := errors.Join(l.loadDropped(), l.openSegments()); err != nil {
 		return nil, errors.Join(err, l.Close())

@@ -20,6 +20,8 @@ func (l *Log) StartPacking() { l.packing.Store(true) }
 type Pace struct {
 	// Idle says that nothing has been appended for a while.
 	Idle bool
+	// LeastGain puts off packing until the files that are worth it would together gain so many bytes.
+	LeastGain int64
 	// Workers says, as often as it is asked, on how many goroutines to pack.
 	Workers func() int
 	// Widen is called before a dictionary is made, which keeps a processor for long.
@@ -36,7 +38,7 @@ func (l *Log) Pack(ctx context.Context, pace Pace) (found bool, err error) {
 	if !l.packing.Load() || l.unsettled || len(all) == 0 {
 		return false, nil
 	}
-	s, room, err := l.loosest(pace.Idle)
+	s, room, err := l.loosest(pace)
 	switch {
 	case err != nil:
 		return false, err
@@ -86,9 +88,16 @@ func (l *Log) worthPacking(s *segment, idle bool) bool {
 }
 
 // loosest returns the first file that is worth packing and fits the room for that, or nil.
-func (l *Log) loosest(idle bool) (_ *segment, room int64, err error) {
+func (l *Log) loosest(pace Pace) (_ *segment, room int64, err error) {
+	var worth []*segment
+	var gain int64
 	for _, s := range l.segments() {
-		if !l.worthPacking(s, idle) {
+		if l.worthPacking(s, pace.Idle) {
+			worth, gain = append(worth, s), gain+s.loose()
+		}
+	}
+	for _, s := range worth {
+		if gain < pace.LeastGain && !s.keepsDictionary {
 			continue
 		} else if free, err := l.fs.Free(l.dir); err != nil || s.packedSize() <= int64(free/2) {
 			return s, int64(free / 2), err

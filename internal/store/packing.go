@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"time"
@@ -78,48 +79,43 @@ func framesOf(records []blocklog.Record, codes []pack.Code) (frames []pack.Frame
 	return frames
 }
 
-// packingRest separates the looks for something to pack. A store that takes no claim for so long is idle.
-const packingRest = time.Second
-
 func (s *Store) startPackingIfAllowed() {
 	if s.options.KeepPlain == nil || !s.options.KeepPlain() {
 		s.log.StartPacking()
 	}
 }
 
-// packLog packs what came plain. While claims come it takes a fifth of a core, or a whole one if there are several to
-// spare, and half of all once they stop or it falls behind. It waits for the end of a backlog. A file that it cannot pack stays as it is.
+const (
+	// packingRest separates the looks for something to pack. A store that takes no claim for so long is idle.
+	packingRest = time.Second
+	// A pass indexes a dictionary, which takes as long as packing 2,000 claims. So while claims come, it waits until it would
+	// gain leastGain, or up to twice that.
+	leastGain = 8 << 20
+	// A store has fallen behind if packing would gain leastBehind, and this share of its log.
+	leastBehind, behindShare = 4 * leastGain, 24
+	mostPackers              = 8
+	// mostPutOff is the gain beyond which packing goes on even during a backlog.
+	mostPutOff = 512 << 20
+)
+
+// logPacker packs what came plain. While claims come it takes a fifth of a core, and half of all cores once they stop or it
+// falls behind. It waits for the end of a backlog. A file that it cannot pack stays as it is.
+type logPacker struct {
+	store *Store
+	// patience, from 1 to 2, keeps nodes that hold the same claims from starting together.
+	patience float64
+	// The log has had head since a moment.
+	head  uint64
+	since time.Time
+}
+
 func (s *Store) packLog(ctx context.Context) {
-	head, changed := s.Head(), time.Now()
-	idle := func() bool {
-		if now := s.Head(); now != head {
-			head, changed = now, time.Now()
-		}
-		return time.Since(changed) >= packingRest
-	}
-	workers := func() int {
-		if loose := s.log.Loose(); loose < leastForWorkers || !idle() && loose < s.log.Bytes()/behindShare {
-			return 1
-		}
-		s.options.Widen()
-		return min(max(runtime.GOMAXPROCS(0)/2, 1), mostPackers)
-	}
-	yields := func() bool {
-		return s.checkpoints.backlog.Load() && s.log.Loose() < mostPutOff && !s.health.hasUnder(4*s.log.Loose())
-	}
-	urgent := func() bool {
-		for yields() && !s.compactor.Owes() && ctx.Err() == nil { // a reclaim waits for the file in hand
-			_ = pause.For(ctx, packingRest/4)
-		}
-		return idle() || s.compactor.Owes() || runtime.GOMAXPROCS(0) >= leastCoresToFork
-	}
+	p := logPacker{store: s, patience: 1 + rand.Float64(), head: s.Head(), since: time.Now()}
 	for rest := packingRest; pause.For(ctx, rest) == nil; {
 		s.startPackingIfAllowed()
+		found, err := p.packNext(ctx, rest == 0)
 		rest = packingRest
-		if s.Writable() != nil || yields() {
-			continue
-		}
-		switch found, err := s.log.Pack(pause.Paced(ctx, urgent), blocklog.Pace{Idle: idle(), Workers: workers, Widen: s.options.Widen}); {
+		switch {
 		case errors.Is(err, blocklog.ErrSync):
 			_ = s.health.judgeWrite(err)
 		case err != nil && ctx.Err() == nil && !disk.IsUnwritable(err):
@@ -133,8 +129,44 @@ func (s *Store) packLog(ctx context.Context) {
 	}
 }
 
-// A store packs on several cores once that would gain so many bytes and, unless it is idle, this share of its log.
-const leastForWorkers, behindShare, mostPackers = 8 << 20, 24, 8
+// packNext reports whether there was a file to pack. A pass that has begun goes on while there is.
+func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err error) {
+	s := p.store
+	if s.Writable() != nil || p.yields() {
+		return false, nil
+	}
+	pace := blocklog.Pace{Idle: p.idle(), Workers: p.workers, Widen: s.options.Widen}
+	if !begun && !pace.Idle && !s.health.hasUnder(4*leastBehind) {
+		pace.LeastGain = int64(p.patience * leastGain)
+	}
+	return s.log.Pack(pause.Paced(ctx, func() bool {
+		for p.yields() && !s.compactor.Owes() && ctx.Err() == nil { // a reclaim waits for the file in hand
+			_ = pause.For(ctx, packingRest/4)
+		}
+		return p.idle() || s.compactor.Owes() || p.behind() && runtime.GOMAXPROCS(0) >= leastCoresToFork
+	}), pace)
+}
 
-// mostPutOff is the gain, in bytes, beyond which packing goes on even during a backlog.
-const mostPutOff = 512 << 20
+func (p *logPacker) idle() bool {
+	if now := p.store.Head(); now != p.head {
+		p.head, p.since = now, time.Now()
+	}
+	return time.Since(p.since) >= packingRest
+}
+
+func (p *logPacker) behind() bool {
+	return p.store.log.Loose() >= max(leastBehind, p.store.log.Bytes()/behindShare)
+}
+
+func (p *logPacker) yields() bool {
+	s := p.store
+	return s.checkpoints.backlog.Load() && s.log.Loose() < mostPutOff && !s.health.hasUnder(4*s.log.Loose())
+}
+
+func (p *logPacker) workers() int {
+	if !p.behind() && (!p.idle() || p.store.log.Loose() < leastGain) {
+		return 1
+	}
+	p.store.options.Widen()
+	return min(max(runtime.GOMAXPROCS(0)/2, 1), mostPackers)
+}
