@@ -75,17 +75,8 @@ func newRetainCommand() *cobra.Command {
 	return cmd
 }
 
-// statusWithPolicy refuses a node from before there were feature levels, whose status lacks the policy that it has.
-func statusWithPolicy(s *session) (client.Status, error) {
-	status, err := s.node.Status(s.ctx)
-	if err == nil && status.FeatureLevel == 0 {
-		err = fmt.Errorf("%s runs release 0.2.0 or older, which does not say what its policy is; upgrade the lab first, or use that release's program", status.Node)
-	}
-	return status, err
-}
-
 func showPolicy(s *session, _ []string) error {
-	status, err := statusWithPolicy(s)
+	status, err := s.node.Status(s.ctx)
 	if err != nil {
 		return err
 	} else if status.Policy == nil {
@@ -100,7 +91,7 @@ func showPolicy(s *session, _ []string) error {
 
 // policy returns the lab's present policy, with the flags that are given in place of its values.
 func (f *retainFlags) policy(s *session) (client.Retention, error) {
-	status, err := statusWithPolicy(s)
+	status, err := s.node.Status(s.ctx)
 	switch {
 	case err != nil:
 		return f.given, err
