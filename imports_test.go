@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
 	{"internal/pack"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},
-	{"internal/counting", "internal/manifest"},
+	{"internal/counting", "internal/sigtables", "internal/manifest"},
 	{"internal/store", "internal/migrate"},
 	{"internal/query"},
 	{"internal/retention", "internal/proof"},

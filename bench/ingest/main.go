@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/node"
@@ -69,6 +70,7 @@ func run() (err error) {
 	if b.registry, err = identity.Open(disk.OS, filepath.Join(*nodeDir, node.RecordsDir)); err != nil {
 		return err
 	}
+	b.registry.View().MakeTables(sig.TablesBudget)
 	if err := b.load(); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ func newKeyring(agents int) *keyring {
 		key := sig.NewPrivateKey(sha256.Sum256(binary.BigEndian.AppendUint32(nil, uint32(agent))))
 		k.private, k.verifiers = append(k.private, key), append(k.verifiers, sig.NewVerifier(key.Public()))
 	}
+	sig.NewTables(k.verifiers, sig.TablesBudget).Give(k.verifiers)
 	return k
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,17 +41,16 @@ func agree(t *testing.T, samples []sample) (accepted int) {
 			t.Errorf("%s: the second library refuses it", s.name)
 		}
 	}
+	all := slices.Collect(maps.Values(verifiers))
+	half := slices.DeleteFunc(slices.Clone(all), func(v *Verifier) bool { return v.key[1]%2 != 0 })
+	images := []*Tables{NewTables(nil, TablesBudget), NewTables(half, TablesBudget), NewTables(all, TablesBudget)}
 	eachPath(func(path string) {
-		// Every other key has a wide table, which a batch with a Frequent uses. A Wide one makes the rest.
-		for _, batch := range []Batch{{}, {Frequent: new(Frequent)}, {Wide: true}} {
+		// First every key has the smallest table, then every other has the largest, and then all have.
+		for _, tables := range images {
+			var batch Batch
+			tables.Give(slices.Collect(maps.Values(verifiers)))
 			for _, s := range samples {
-				v := verifiers[s.key]
-				if s.key[1]%2 != 0 {
-					v.Narrow()
-				} else if vector && v.wide.Load() == nil {
-					v.wide.Store(new(comb.Workspace).NewWideTables([][32]byte{s.key})[0])
-				}
-				batch.Add(v, s.message, s.signature)
+				batch.Add(verifiers[s.key], s.message, s.signature)
 			}
 			for i, got := range batch.Verify() {
 				s := samples[i]
@@ -164,72 +164,47 @@ func FuzzBothPathsAgree(f *testing.F) {
 	})
 }
 
-// BenchmarkBatch draws each batch from 4,000 signers, whose tables do not fit in a core's caches.
-func TestFrequentKeysHaveWideTablesUntilTheyAreForgotten(t *testing.T) {
-	if vector = comb.Available; !vector {
-		t.Skip("this processor has no vector verifier")
-	}
-	defer func(was bool) { comb.IFMA = was }(comb.IFMA)
-	comb.IFMA = false
-	batch := Batch{Frequent: new(Frequent)}
-	var verifiers []*Verifier
-	for i := range builtTogether + 1 {
-		key, message := NewPrivateKey([32]byte{byte(i)}), make([]byte, BatchMessageSize)
-		verifiers = append(verifiers, NewVerifier(key.Public()))
-		for range leastUses - i/builtTogether {
-			batch.Add(verifiers[i], message, key.Sign(message))
-		}
-	}
-	wide := func() (n int) {
-		for _, v := range verifiers {
-			if v.wide.Load() != nil {
-				n++
+// BenchmarkBatch draws each batch from all of a lab's signers, with the smallest tables and then with Tables.
+func BenchmarkBatch(b *testing.B) {
+	for _, signers := range []int{30, 500, 1300, 2500, 5000} {
+		var all []sample
+		var verifiers []*Verifier
+		for i := range 20000 {
+			key, message := NewPrivateKey([32]byte{byte(i % signers), byte(i % signers >> 8)}), messageOf(i)
+			all = append(all, sample{message: message, signature: key.Sign(message)})
+			if i < signers {
+				verifiers = append(verifiers, NewVerifier(key.Public()))
 			}
 		}
-		return n
-	}
-	if slices.Contains(batch.Verify(), false) || wide() != builtTogether {
-		t.Errorf("%d keys have wide tables", wide())
-	}
-	batch.Frequent.Forget()
-	if wide() != 0 {
-		t.Errorf("%d keys still have wide tables", wide())
+		for _, budget := range []int{0, TablesBudget} {
+			NewTables(verifiers, budget).Give(verifiers)
+			eachPath(func(path string) {
+				for _, size := range []int{1, 8, 200} {
+					b.Run(fmt.Sprintf("%s/signers=%d/MiB=%d/batch=%d", path, signers, budget>>20, size), func(b *testing.B) {
+						timeBatches(b, verifiers, all, size)
+					})
+				}
+			})
+		}
 	}
 }
 
-func BenchmarkBatch(b *testing.B) {
-	var all []sample
-	var verifiers []*Verifier
-	for i := range 4000 {
-		key, message := NewPrivateKey([32]byte{byte(i), byte(i >> 8)}), make([]byte, 48)
-		all, verifiers = append(all, sample{message: message, signature: key.Sign(message)}), append(verifiers, NewVerifier(key.Public()))
+func timeBatches(b *testing.B, verifiers []*Verifier, all []sample, size int) {
+	var batch Batch
+	check := func(from, size int) {
+		for n := from; n < from+size; n++ {
+			i := n * 1237 % len(all)
+			batch.Add(verifiers[i%len(verifiers)], all[i].message, all[i].signature)
+		}
+		if slices.Contains(batch.Verify(), false) {
+			b.Fatal("an honest signature is refused")
+		}
 	}
-	eachPath(func(path string) {
-		var batch Batch
-		check := func(from, size int) {
-			for n := from; n < from+size; n++ {
-				i := n * 1237 % len(all)
-				batch.Add(verifiers[i], all[i].message, all[i].signature)
-			}
-			if slices.Contains(batch.Verify(), false) {
-				b.Fatal("an honest signature is refused")
-			}
-		}
-		check(0, len(all))
-		for _, size := range []int{1, 8, 20, 200, 256} {
-			if size == 256 { // a piece of a backlog
-				batch.Frequent = new(Frequent)
-				defer batch.Frequent.Forget()
-				check(0, leastUses*len(all))
-			}
-			b.Run(fmt.Sprint(path, "/", size), func(b *testing.B) {
-				for from := 0; b.Loop(); from += size {
-					check(from, size)
-				}
-				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size), "µs/signature")
-			})
-		}
-	})
+	check(0, len(all))
+	for from := 0; b.Loop(); from += size {
+		check(from, size)
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size), "µs/signature")
 }
 
 func BenchmarkFirstSignatureOfAKey(b *testing.B) {
@@ -246,19 +221,4 @@ func BenchmarkFirstSignatureOfAKey(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*64), "µs/key")
 		})
 	})
-}
-
-// The library would accept whatever the tables did not, so only this shows that they are used.
-func TestAWideBatchMakesOnlyWideTables(t *testing.T) {
-	if vector = comb.Available; !vector {
-		t.Skip("this processor has no vector verifier")
-	}
-	defer func(was bool) { comb.IFMA = was }(comb.IFMA)
-	comb.IFMA = false
-	batch, s := Batch{Wide: true}, honest(1)
-	v := NewVerifier(s.key)
-	batch.Add(v, s.message, s.signature)
-	if !batch.Verify()[0] || v.wide.Load() == nil || v.comb.Load() != nil || v.expanded != nil {
-		t.Errorf("it has made a wide table %t, a usual one %t and the library's %t", v.wide.Load() != nil, v.comb.Load() != nil, v.expanded != nil)
-	}
 }

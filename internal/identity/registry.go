@@ -272,6 +272,3 @@ func (r *Registry) Verify() error {
 	_, err := NewRegistry(r.authority.Public()).Add(r.View().Records()...)
 	return err
 }
-
-// AgentCount returns how many agents' names have ever been enrolled.
-func (r *Registry) AgentCount() int { return len(r.View().agents) }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"tallowreach.example/echomem/claim/sig"
 )
 
 // The heap may hold so much garbage, and this share of what is live.
@@ -37,6 +39,9 @@ func memoryCeiling(cgroup uint64, err error) int64 {
 	}
 	return int64(min(cgroup, math.MaxInt64) / 4 * 3)
 }
+
+// tablesBudget gives signature tables at most an eighth of a cgroup's limit, which is half of what memoryCeiling leaves.
+func tablesBudget() int { return int(min(sig.TablesBudget, memoryCeiling(memlimit.FromCgroup())/6)) }
 
 // limitMemory sets the runtime's soft limit, unless GOMEMLIMIT has.
 func limitMemory(bytes int64) {

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
+
+	"tallowreach.example/echomem/internal/sigtables"
 )
 
 // upkeepEvery is also the fastest that two copies of one node, run by mistake
@@ -16,8 +19,12 @@ func (n *node) announce() error { return n.registry.Announce(n.key, n.settings.P
 // files that are added or removed and a renewed certificate, and announces the address again if peers
 // turn out to hold a later one, as after a restore from an old copy.
 func (n *node) startUpkeep() (stop func()) {
-	done := make(chan struct{})
+	ctx, cancel := context.WithCancel(context.Background())
+	done := ctx.Done()
 	var running sync.WaitGroup
+	running.Go(func() {
+		sigtables.Run(ctx, sigtables.Config{Registry: n.registry, Dir: n.dir, Budget: tablesBudget(), Log: n.Log})
+	})
 	if n.ScaleCores {
 		running.Go(func() { n.cores.follow(done) })
 	}
@@ -43,7 +50,7 @@ func (n *node) startUpkeep() (stop func()) {
 			}
 		}
 	})
-	return func() { close(done); running.Wait() }
+	return func() { cancel(); running.Wait() }
 }
 
 func (n *node) checkAdmitted() error {

@@ -44,6 +44,7 @@ func VerifyApart(ctx context.Context, dir, data string, log *slog.Logger, progre
 	if unmarked != nil {
 		problems = append(problems, fmt.Errorf("%w; the next start writes it again", unmarked))
 	}
+	f.registry.View().MakeTables(tablesBudget())
 	report, err = store.Verify(ctx, options, progress)
 	for _, problem := range problems {
 		if problem != nil {

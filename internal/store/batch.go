@@ -67,7 +67,7 @@ func newBatch(blocks []claim.Block, from provenance, size int) *batch {
 		}
 		p := pieces.Get().(*piece)
 		p.fill(blocks[start:end], b.results[start:end])
-		p.from, p.first, p.backlog, b.pieces = from, start, false, append(b.pieces, p)
+		p.from, p.first, b.pieces = from, start, append(b.pieces, p)
 	}
 	return b
 }

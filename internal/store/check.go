@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -18,7 +17,6 @@ type checker struct {
 	prepare  func(*tally.Entry)
 	read     func(func(tally.Pinned) error) error
 	coldness coldness
-	frequent sig.Frequent // of the present backlog
 
 	queueMu sync.Mutex
 	queue   []*piece // oldest first, which is the order in which the writer wants them
@@ -127,16 +125,6 @@ func (k *checker) check(p *piece) {
 	p.checked.Store(true)
 }
 
-func (k *checker) frequentFor(p *piece) *sig.Frequent {
-	if p.backlog {
-		return &k.frequent
-	}
-	return nil
-}
-
-// widens reports whether every key is to have a wide table. A large lab would soon have to drop them, so it makes none.
-func (k *checker) widens() bool { return k.signers.AgentCount() <= fewKeys && k.keys.areFew() }
-
 func (k *checker) decode(p *piece) {
 	p.decode(k.prepare)
 	if p.from != stored {
@@ -151,7 +139,7 @@ func (k *checker) lookAndVerify(p *piece, now tally.Pinned) error {
 	}
 	looking := time.Since(began)
 	if p.from == foreign {
-		p.checkSignatures(k.frequentFor(p), k.widens())
+		p.checkSignatures()
 	}
 	began = time.Now()
 	err := p.lookAhead(now)

@@ -84,15 +84,14 @@ type checkpoints struct {
 	// jitter scales their size. Nodes take the same claims, and would else all flush at once.
 	jitter float64
 
-	backlog      atomic.Bool
-	backlogEnded func()
-	backlogEnds  atomic.Pointer[time.Timer]
+	backlog     atomic.Bool
+	backlogEnds atomic.Pointer[time.Timer]
 }
 
 // noteBacklog is called for each large batch.
 func (c *checkpoints) noteBacklog() {
 	c.backlog.Store(true)
-	ends := time.AfterFunc(backlogLasts, func() { c.backlog.Store(false); c.backlogEnded(); signal(c.wanted) })
+	ends := time.AfterFunc(backlogLasts, func() { c.backlog.Store(false); signal(c.wanted) })
 	if earlier := c.backlogEnds.Swap(ends); earlier != nil {
 		earlier.Stop()
 	}

@@ -73,7 +73,7 @@ func (s *Store) Verify(blocks []claim.Block) *Checked {
 	b := newBatch(blocks, verified, s.checker.pieceSize())
 	for _, p := range b.pieces {
 		s.checker.decode(p)
-		p.checkSignatures(nil, s.checker.widens())
+		p.checkSignatures()
 	}
 	return &Checked{b}
 }
@@ -124,7 +124,6 @@ func (s *Store) start(blocks []claim.Block, o IngestOptions, more bool) (b *batc
 	b.options = o
 	codes := pack.CodesOf(o.Frames, blocks)
 	for _, p := range b.pieces {
-		p.backlog = backlog
 		for i := 0; i < len(p.all) && codes != nil; i++ {
 			p.all[i].code = &codes[p.first+i]
 		}

@@ -58,17 +58,5 @@ func (k *keys) add(id claim.EnrolmentID, key *sig.Verifier) {
 	if place := k.byID.Seek(enrolmentTag(&id), k.has(&id)); place.Number == 0 {
 		k.known = append(k.known, enrolledKey{id, key})
 		k.byID.Set(place, uint32(len(k.known)))
-		for i := 0; i < fewKeys && len(k.known) == fewKeys+1; i++ {
-			k.known[i].key.Narrow()
-		}
 	}
-}
-
-// Up to fewKeys all have wide tables, which then take what the usual ones do for 5,120.
-const fewKeys = 640
-
-func (k *keys) areFew() bool {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	return len(k.known) <= fewKeys
 }

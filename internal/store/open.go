@@ -205,7 +205,7 @@ func (s *Store) assemble() error {
 	s.checker = newChecker(o.Signers, s.writer.tally.Prepare, s.Read)
 	s.ranges = ranges.NewKeeper(s.Read, h.Folded)
 	s.checkpoints = &checkpoints{
-		widen: o.Widen, cold: s.checker.coldness.cold, backlogEnded: s.checker.frequent.Forget, read: s.Read,
+		widen: o.Widen, cold: s.checker.coldness.cold, read: s.Read,
 		writer: s.writer, ranges: s.ranges, pool: s.pool, health: s.health, sync: s.Sync,
 		bytes: o.checkpointBytes, jitter: 0.75 + 0.4*rand.Float64(), wanted: make(chan struct{}, 1),
 	}

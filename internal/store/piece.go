@@ -31,7 +31,6 @@ func (c *candidate) refuse(err error) { c.result.Status, c.result.Err = Refused,
 
 // piece is the blocks that one goroutine checks together, and all the memory that they need until they are indexed.
 type piece struct {
-	backlog bool
 	from    provenance
 	first   int // the place of its first block in the batch
 	checked atomic.Bool
@@ -127,13 +126,12 @@ func (p *piece) lookUp(accepted ledger.State) error {
 
 var signatureBatches = sync.Pool{New: func() any { return new(sig.Batch) }}
 
-func (p *piece) checkSignatures(frequent *sig.Frequent, wide bool) {
+func (p *piece) checkSignatures() {
 	if len(p.open) == 0 {
 		return
 	}
 	batch := signatureBatches.Get().(*sig.Batch)
 	defer signatureBatches.Put(batch)
-	batch.Frequent, batch.Wide = frequent, wide
 	for _, c := range p.open {
 		batch.Add(c.key, c.ID.SignedMessage(), c.block.Signature)
 	}

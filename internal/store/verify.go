@@ -41,7 +41,6 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	overlay := disk.NewOverlay(cmp.Or(o.FS, disk.OS))
 	defer func() { err = errors.Join(err, overlay.Close()) }()
 	a := &audit{signers: o.Signers}
-	defer a.frequent.Forget()
 	o.FS, o.Abort = overlay, ctx.Done()
 	if problem := arrivals.Check(overlay, filepath.Join(o.Dir, arrivalsFile)); problem != nil {
 		a.problem(nil, problem.Error())
@@ -81,9 +80,8 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 
 // audit checks that each claim is signed, is found by its id and follows its parents.
 type audit struct {
-	signers  Signers
-	frequent sig.Frequent
-	mu       sync.Mutex
+	signers Signers
+	mu      sync.Mutex
 	Report
 }
 
@@ -147,7 +145,7 @@ func (a *audit) checkClaims(ctx context.Context, p tally.Pinned, counts *tally.A
 func (a *audit) checkBatch(p tally.Pinned, counts *tally.Audit, seqs []uint64) error {
 	return p.Index.Mapped(new(index.Snapshot), func(mapped *index.Snapshot) (err error) {
 		p.Index, p.Ledger = mapped, p.Ledger.On(mapped)
-		r := &auditor{audit: a, reader: p.Ledger.Reader(), tally: counts.Auditor(p), signatures: sig.Batch{Frequent: &a.frequent}}
+		r := &auditor{audit: a, reader: p.Ledger.Reader(), tally: counts.Auditor(p)}
 		for i := 0; i < len(seqs) && err == nil; i++ {
 			err = r.checkClaim(seqs[i])
 		}

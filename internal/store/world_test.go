@@ -71,12 +71,6 @@ func (w *world) enrol(origin string) *enrolment {
 
 func (w *world) Lab() claim.LabID { return claim.LabID{1} }
 
-func (w *world) AgentCount() int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return len(w.enrolments)
-}
-
 func (w *world) Signer(id claim.EnrolmentID) (Signer, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -9,7 +9,6 @@
 package comb
 
 import (
-	"cmp"
 	"slices"
 	"unsafe"
 )
@@ -28,8 +27,7 @@ const (
 
 // Signature is one check.
 type Signature struct {
-	Table     *Table     // of Key
-	Wide      *WideTable // of Key, for CheckWide
+	Table     Table // of Key
 	Key       [32]byte
 	Message   [MessageSize]byte
 	Signature [64]byte
@@ -41,35 +39,27 @@ type Signature struct {
 type Workspace struct {
 	hashes                hashes
 	keyDigits, baseDigits [abreast]digits
-	points                [2 * sharing]point // the second half is only for making wide tables
+	points                [sharing]point
 }
 
-// Check sets Passed in each of the signatures. One with no Table does not pass.
-func (w *Workspace) Check(signatures []Signature) { w.check(narrow, signatures) }
-
-// CheckWide is Check by each signature's WideTable.
-func (w *Workspace) CheckWide(signatures []Signature) { w.check(wide, signatures) }
-
-// tableOf returns the first entry of a signature's table, or nil.
-func (c *combs) tableOf(s *Signature) *entry {
-	if c == wide {
-		return (*entry)(unsafe.Pointer(s.Wide))
-	}
-	return (*entry)(unsafe.Pointer(s.Table))
-}
-
-func (w *Workspace) check(c *combs, signatures []Signature) {
+// Check sets Passed in each of the signatures. One with no Table of this size does not pass.
+func (w *Workspace) Check(c *Size, signatures []Signature) {
 	const stride = abreast * lanes
-	prefetch(&c.baseTable()[0], c.base.entries()*entryBytes)
+	tableBytes := c.Bytes()
 	for some := range slices.Chunk(signatures, sharing*lanes) {
 		points := w.points[:(len(some)+lanes-1)/lanes]
 		for first := 0; first < len(some); first += stride {
 			w.walk(c, points[first/lanes:min(first/lanes+abreast, len(points))], some[first:min(first+stride, len(some))])
 		}
 		makeAffine(points)
+		var sound [lanes]bool
 		for i := range some {
+			if i%lanes == 0 {
+				sound = points[i/lanes].onCurve()
+			}
 			s := &some[i]
-			s.Passed = c.tableOf(s) != nil && numberOf(s.Signature[32:]).below(order) && points[i/lanes].encoding(i%lanes) == numberOf(s.Signature[:])
+			s.Passed = len(s.Table) == tableBytes && sound[i%lanes] &&
+				numberOf(s.Signature[32:]).below(order) && points[i/lanes].encoding(i%lanes) == numberOf(s.Signature[:])
 		}
 	}
 }
@@ -88,16 +78,19 @@ func (t *laneTables) set(lane int, s shape, table *entry) {
 
 // prepare writes a group's digits and tables. A lane with no table of its own gets the base
 // point's, so that whatever its digits are, it stays on the curve.
-func (w *Workspace) prepare(c *combs, group int, signatures []Signature, tables *laneTables) {
+func (w *Workspace) prepare(c *Size, group int, signatures []Signature, tables *laneTables) {
 	for lane := range signatures {
 		w.hashes.set(lane, &signatures[lane])
 	}
 	w.hashes.sum()
+	tableBytes := c.Bytes()
 	for lane := range lanes {
 		table := &c.baseTable()[0]
 		if lane < len(signatures) {
 			s := &signatures[lane]
-			table = cmp.Or(c.tableOf(s), table)
+			if len(s.Table) == tableBytes {
+				table = &s.Table.entries()[0]
+			}
 			w.keyDigits[group].set(lane, c.key, w.hashes.challenge(lane))
 			w.baseDigits[group].set(lane, c.base, numberOf(s.Signature[32:]))
 		}
@@ -107,7 +100,7 @@ func (w *Workspace) prepare(c *combs, group int, signatures []Signature, tables 
 
 // walk works out sB - kA for some groups. Each step starts to load the entries of the next, a few
 // at a time, because a burst of prefetches is partly dropped.
-func (w *Workspace) walk(c *combs, points []point, signatures []Signature) {
+func (w *Workspace) walk(c *Size, points []point, signatures []Signature) {
 	var tables [abreast]laneTables
 	var base laneTables
 	for lane := range lanes {
@@ -136,6 +129,9 @@ func (w *Workspace) walk(c *combs, points []point, signatures []Signature) {
 		}
 		for part, column := 0, step; column < c.base.columns; part, column = part+1, column+steps {
 			for g := range points {
+				if step > 0 {
+					prefetchEntries(&base[part], w.baseDigits[g].at(column-1), baseMask)
+				}
 				beginAdd(&points[g], &base[part], w.baseDigits[g].at(column), baseMask, used(g))
 			}
 			finishAll(true)

@@ -76,7 +76,8 @@ func TestDigitsSumToTheScalar(t *testing.T) {
 		scalars = append(scalars, number{rng.Uint64(), rng.Uint64(), rng.Uint64(), rng.Uint64() >> 2})
 	}
 	for i, k := range scalars {
-		for _, s := range []shape{narrow.key, narrow.base, wide.key} {
+		for _, size := range Sizes {
+			s := size.key
 			var d digits
 			lane, sum := i%lanes, new(big.Int)
 			d.set(lane, s, k)
@@ -113,27 +114,35 @@ func testSignatures(t *testing.T) {
 		all = append(all, Signature{Key: [32]byte(key[32:]), Message: [MessageSize]byte(message), Signature: [64]byte(signature)})
 	}
 	w := new(Workspace)
-	for i, table := range w.NewTables(keys) {
-		all[i].Table = table
-	}
-	for i, table := range w.NewWideTables(keys) {
-		all[i].Wide = table
-	}
-	for _, n := range []int{600, 1, 2, 4, 5, 7, 8, 9, 12, 13, 16, 17, 24, 255, 256, 257} {
-		for _, altered := range []int{-1, 0, n / 2, n - 1} {
-			some := slices.Clone(all[:n])
-			if altered >= 0 {
-				some[altered].Signature[n%64] ^= 1
-			}
-			for way, check := range []func([]Signature){w.Check, w.CheckWide} {
-				some := slices.Clone(some)
-				check(some)
+	for _, size := range Sizes {
+		for i, table := range size.Tables(keys) {
+			all[i].Table = slices.Clone(table)
+		}
+		for _, n := range []int{600, 1, 2, 4, 5, 7, 8, 9, 12, 13, 16, 17, 24, 255, 256, 257} {
+			for _, altered := range []int{-1, 0, n / 2, n - 1} {
+				some := slices.Clone(all[:n])
+				if altered >= 0 {
+					some[altered].Signature[n%64] ^= 1
+				}
+				w.Check(size, some)
 				for i, s := range some {
 					if s.Passed != (i != altered) {
-						t.Fatalf("way %d, of %d, with %d altered, number %d: passed is %t", way, n, altered, i, s.Passed)
+						t.Fatalf("by %v, of %d, with %d altered, number %d: passed is %t", size.key, n, altered, i, s.Passed)
 					}
 				}
 			}
 		}
 	}
+}
+
+func TestATableOfZerosPassesNothing(t *testing.T) {
+	onEachProcessor(t, func(t *testing.T) {
+		for _, size := range Sizes {
+			forged := []Signature{{Table: make(Table, size.Bytes())}}
+			new(Workspace).Check(size, forged)
+			if forged[0].Passed {
+				t.Errorf("by %v, a signature of zeros passes", size.key)
+			}
+		}
+	})
 }

@@ -54,9 +54,6 @@ func finish(p *point, wantT bool, used int)
 //go:noescape
 func prefetchEntries(tables *[lanes]*entry, digits *byte, mask uint64)
 
-//go:noescape
-func prefetch(table *entry, bytes int)
-
 // startHash sets SHA-512's first state in every lane.
 //
 //go:noescape

@@ -18,7 +18,6 @@ func reduce(*element)                                          { panic(unavailab
 func beginDouble(*point, int)                                  { panic(unavailable) }
 func beginAdd(*point, *[lanes]*entry, *byte, uint64, int)      { panic(unavailable) }
 func finish(*point, bool, int)                                 { panic(unavailable) }
-func prefetch(*entry, int)                                     { panic(unavailable) }
 func startHash(*[8][lanes]uint64)                              { panic(unavailable) }
 func sixteenRounds(*[8][lanes]uint64, *[16][lanes]uint64, int) { panic(unavailable) }
 func prefetchEntries(*[lanes]*entry, *byte, uint64)            { panic(unavailable) }

@@ -64,6 +64,25 @@ func makeAffine(points []point) {
 	}
 }
 
+// onCurve reports which lanes of an affine point have y² - x² = 1 + dx²y². All do, unless a table was damaged: an
+// entry of zeros, for one, makes any sum (0, 0), whose encoding anyone could give as R.
+func (p *point) onCurve() (on [lanes]bool) {
+	var xx, yy, right, gap element
+	square(&xx, &p.x)
+	square(&yy, &p.y)
+	multiply(&right, &xx, &yy)
+	multiply(&right, &right, &twiceD)
+	subtract(&gap, &yy, &xx)
+	subtract(&gap, &gap, &identity.z)
+	add(&gap, &gap, &gap)
+	subtract(&gap, &gap, &right)
+	reduce(&gap)
+	for lane := range on {
+		on[lane] = gap.get(lane) == number{}
+	}
+	return on
+}
+
 // encoding returns a lane of an affine point as a signature or a key spells it.
 func (p *point) encoding(lane int) number {
 	n := p.y.get(lane)

@@ -2,7 +2,10 @@ package comb
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
@@ -20,14 +23,28 @@ func (s shape) parts() int   { return (s.columns + s.steps - 1) / s.steps }
 // scratch is how many points fill needs.
 func (s shape) scratch() int { return s.parts()*s.teeth + s.entries() }
 
-// combs is a key's and the base point's, which share their doublings.
-type combs struct {
+// entry is an affine point as y + x, y - x and 2dxy, each below p.
+type entry [3]number
+
+// Size is one size of table: a key's comb and the base point's, which share their doublings.
+type Size struct {
 	key, base shape
 	baseTable func() []entry
 }
 
-func newCombs(key, base shape) *combs {
-	return &combs{key, base, sync.OnceValue(func() []entry {
+// Sizes has them all, the smallest first. Each also takes 32 additions for the base point.
+var Sizes = []*Size{
+	newSize(shape{5, 51, 51}), // 1.5 KiB: 50 doublings and 51 additions
+	newSize(shape{5, 51, 26}), // 3 KiB: 25 and 51
+	newSize(shape{6, 43, 22}), // 6 KiB: 21 and 43
+	newSize(shape{6, 43, 11}), // 12 KiB: 10 and 43
+	newSize(shape{7, 37, 10}), // 24 KiB: 9 and 37
+	newSize(shape{8, 32, 8}),  // 48 KiB: 7 and 32
+}
+
+func newSize(key shape) *Size {
+	base := shape{8, 32, key.steps}
+	return &Size{key, base, sync.OnceValue(func() []entry {
 		p, table := identity, make([]entry, base.parts()*base.entries())
 		p.decode(0, edwards25519.NewGeneratorPoint().Bytes())
 		base.fill([lanes][]entry{table}, p, make([]point, base.scratch()))
@@ -35,48 +52,37 @@ func newCombs(key, base shape) *combs {
 	})}
 }
 
-// A key's table must usually be small, since thousands compete for a node's memory and the caches. That
-// takes 50 doublings and 83 additions. A wide one takes 10 and 75, and is worth making for a few dozen signatures.
-var (
-	narrow = newCombs(shape{5, 51, 51}, shape{8, 32, 51})
-	wide   = newCombs(shape{6, 43, 11}, shape{8, 32, 11})
-)
+// Bytes returns the length of a key's Table.
+func (s *Size) Bytes() int { return s.key.parts() * s.key.entries() * entryBytes }
 
-// entry is an affine point as y + x, y - x and 2dxy, each below p.
-type entry [3]number
+// Table is the multiples of a key's negative from which its signatures are checked.
+type Table []byte
 
-// Table is the multiples of a key's negative from which its signatures are checked. It takes 1,536 bytes.
-type Table [16]entry
-
-// WideTable is a Table that takes 12 KiB, and a third less arithmetic.
-type WideTable [4 * 32]entry
-
-// NewTables returns a Table for each key, or nil for one that is not the canonical encoding of a point of large
-// order. Eight cost little more than one.
-func (w *Workspace) NewTables(keys [][32]byte) []*Table {
-	tables := make([]*Table, len(keys))
-	narrow.key.fillEach(keys, w.points[:], func(i int) []entry { tables[i] = new(Table); return tables[i][:] })
-	return tables
+func (t Table) entries() []entry {
+	return unsafe.Slice((*entry)(unsafe.Pointer(unsafe.SliceData(t))), len(t)/entryBytes)
 }
 
-// NewWideTables is NewTables for WideTables.
-func (w *Workspace) NewWideTables(keys [][32]byte) []*WideTable {
-	tables := make([]*WideTable, len(keys))
-	wide.key.fillEach(keys, w.points[:], func(i int) []entry { tables[i] = new(WideTable); return tables[i][:] })
-	return tables
-}
-
-// fillEach asks for the memory of each fit key's table, and fills it.
-func (s shape) fillEach(keys [][32]byte, scratch []point, room func(i int) []entry) {
-	for first := 0; first < len(keys); first += lanes {
-		p, into := identity, [lanes][]entry{}
-		for lane := range min(lanes, len(keys)-first) {
-			if p.decode(lane, keys[first+lane][:]) {
-				into[lane] = room(first + lane)
+// Tables yields each key's index and Table, which lasts until the next. It skips a key that is not the canonical
+// encoding of a point of large order. Eight cost little more than one.
+func (s *Size) Tables(keys [][32]byte) iter.Seq2[int, Table] {
+	return func(yield func(int, Table) bool) {
+		scratch := make([]point, s.key.scratch())
+		room := slices.Collect(slices.Chunk(make(Table, min(lanes, len(keys))*s.Bytes()), s.Bytes()))
+		for first := 0; first < len(keys); first += lanes {
+			p, into := identity, [lanes][]entry{}
+			for lane := range min(lanes, len(keys)-first) {
+				if p.decode(lane, keys[first+lane][:]) {
+					into[lane] = room[lane].entries()
+				}
+			}
+			p.negate()
+			s.key.fill(into, p, scratch)
+			for lane, filled := range into {
+				if filled != nil && !yield(first+lane, room[lane]) {
+					return
+				}
 			}
 		}
-		p.negate()
-		s.fill(into, p, scratch)
 	}
 }
 

@@ -172,8 +172,6 @@ func (t *signerTable) addRetractor(n uint32) {
 type Signers interface {
 	Records
 	Lab() claim.LabID
-	// AgentCount returns how many agents have ever been enrolled.
-	AgentCount() int
 	WithdrawalStamp(n uint64) (stamp uint64, ok bool)
 	// Withheld returns every withheld id, and the findings that records name with them, in order of arrival.
 	Withheld() ([]claim.ID, []claim.FindingID)

@@ -140,12 +140,4 @@ func curveKernels() {
 		}
 		asm.RET()
 	})
-	function("prefetch", "table *byte, bytes int", func() {
-		table, left := operand.Mem{Base: parameter("table")}, parameter("bytes")
-		asm.Label("again")
-		asm.PREFETCHT0(table.Idx(left, 1).Offset(-limbBytes))
-		asm.SUBQ(operand.U8(limbBytes), left)
-		asm.JG(operand.LabelRef("again"))
-		asm.RET()
-	})
 }

@@ -116,11 +116,11 @@ func (z *product) double() {
 	}
 }
 
-// fold uses 2^255 = 19.
+// fold uses 2^255 = 19. It shifts and adds, because VPMULLQ is slow on Intel's processors.
 func (z *product) fold() element {
-	nineteen := constant(19)
 	return eachLimb(func(i int) limb {
-		return z[i].plus(limb{apply(asm.VPMULLQ, nineteen, *z[i+5]), productOfBounds(z[i+5].most, 19)})
+		high := *z[i+5]
+		return z[i].plus(high).plus(high.plus(high)).plus(high.shiftedUp(4))
 	})
 }
 

@@ -1,0 +1,28 @@
+package identity
+
+import "tallowreach.example/echomem/claim/sig"
+
+// Verifiers lists the key of every agent enrolment, and those among them that may still sign.
+func (v *View) Verifiers() (all, active []*sig.Verifier) {
+	for _, r := range v.records {
+		if r.Kind != agentEnrolment {
+			continue
+		}
+		all = append(all, r.verifier)
+		revoked, readOnly := v.rights(r)
+		node, retired := v.nodes[r.Node], false
+		if node != nil {
+			_, retired = v.ended(node, retirement, r.Node)
+		}
+		if v.agents[r.Name] == r && !revoked && !readOnly && !retired {
+			active = append(active, r.verifier)
+		}
+	}
+	return all, active
+}
+
+// MakeTables speeds up the checking of every agent's signatures, in a process that shares no tables with a node.
+func (v *View) MakeTables(budget int) {
+	all, _ := v.Verifiers()
+	sig.NewTables(all, budget).Give(all)
+}

@@ -1,0 +1,132 @@
+package sigtables
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/pause"
+)
+
+// Run gives tables to the keys of a lab's agents, until ctx ends.
+func Run(ctx context.Context, c Config) {
+	if !sig.UsesTables() {
+		return
+	}
+	s := newSharer(c)
+	defer s.close()
+	for reported := false; ctx.Err() == nil; _ = pause.For(ctx, refreshEvery) {
+		err := s.refresh(ctx)
+		if err != nil && !reported && ctx.Err() == nil {
+			c.Log.Info("not sharing this host's signature tables for now, which only costs some CPU or memory", "cause", err)
+		}
+		reported = err != nil
+	}
+}
+
+type sharer struct {
+	Config
+	address  *net.UnixAddr
+	listener *net.UnixListener // nil unless this node is the maker
+	serving  sync.WaitGroup
+
+	view        *identity.View
+	all, active []*sig.Verifier // of the view
+	image       atomic.Pointer[image]
+	madeFor     []*sig.Verifier // nil if the image is another node's
+}
+
+func newSharer(c Config) *sharer {
+	lab := c.Registry.Lab()
+	name := fmt.Sprintf("@echomem-tables-%d-%d-%x", sig.TablesFormat, os.Geteuid(), lab[:])
+	return &sharer{Config: c, address: &net.UnixAddr{Net: "unix", Name: name}}
+}
+
+func (s *sharer) refresh(ctx context.Context) error {
+	view, before := s.Registry.View(), s.image.Load()
+	changed := view != s.view
+	if changed {
+		s.view = view
+		s.all, s.active = view.Verifiers()
+	}
+	err := s.findImage(ctx)
+	now := s.image.Load()
+	if now != nil && (changed || now != before) {
+		now.tables.Give(s.all)
+	}
+	if now != before {
+		before.close()
+	}
+	return err
+}
+
+// findImage makes the tables or takes the maker's. It makes none just because the maker is slow
+// or frozen, since every node of a crowded host would then do so at once.
+func (s *sharer) findImage(ctx context.Context) error {
+	if s.listener != nil {
+		return s.makeImage()
+	}
+	listener, err := net.ListenUnix(s.address.Net, s.address)
+	if err == nil {
+		s.listener = listener
+		defer s.serving.Go(func() { serve(listener, s.image.Load) })
+		return s.makeImage()
+	}
+	if errors.Is(err, unix.EADDRINUSE) {
+		err = s.takeImage(ctx)
+		if !errors.Is(err, errStranger) && !errors.Is(err, sig.ErrDamagedTables) {
+			return err
+		}
+	}
+	return errors.Join(err, s.makeImage())
+}
+
+func (s *sharer) makeImage() error {
+	if slices.Equal(s.madeFor, s.active) {
+		return nil
+	}
+	file, err := newSealedFile(func(w io.Writer) error { return sig.WriteTables(w, s.active, s.Budget) })
+	if err != nil {
+		return err
+	}
+	return s.use(file, s.active)
+}
+
+func (s *sharer) takeImage(ctx context.Context) error {
+	file, err := fetch(ctx, s.address, s.Dir)
+	if err != nil {
+		return err
+	}
+	if s.image.Load().isIn(file) {
+		return file.Close()
+	}
+	return s.use(file, nil)
+}
+
+func (s *sharer) use(file *os.File, madeFor []*sig.Verifier) error {
+	opened, err := openImage(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.image.Store(opened)
+	s.madeFor = madeFor
+	return nil
+}
+
+func (s *sharer) close() {
+	if s.listener != nil {
+		_ = s.listener.Close()
+	}
+	s.serving.Wait()
+	s.image.Load().close()
+}
