@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/disk"
@@ -23,28 +25,28 @@ import (
 var (
 	cutShare = flag.Float64("cut", 0, "at the end, run three nodes with copies of the store under load, and move the horizon past this share of it")
 	cutFor   = flag.Duration("cut-for", time.Minute, "with -cut, how long the load lasts")
-	program  = flag.String("echomem", "bin/echomem", "with -cut or -serve, the echomem program")
+	program  = flag.String("echomem", "bin/echomem", "with -cut, -leaf or -serve, the echomem program")
 )
 
 // The policy is signed after calmFor, so that there are figures to compare with.
 const calmFor, lookEvery = 10 * time.Second, 20 * time.Millisecond
 
 // runCut leaves the lab with a policy, so its folder serves no later run.
-func runCut(l *lab, held int) (err error) {
-	s, err := l.openStore(disk.OS)
-	if err == nil {
-		err = s.Close()
-	}
-	for _, n := range l.Nodes[1:] {
-		if err == nil {
-			err = os.CopyFS(filepath.Join(l.NodeDir(n), node.DataDir), os.DirFS(l.dataDir()))
-		}
-	}
-	if err != nil {
+func runCut(l *lab, held int) error {
+	return l.serveCopies(cluster.Launch{Binary: *program}, func(ctx context.Context) error {
+		return loadThroughCut(ctx, l, client.Retention{
+			Claims: int(float64(held) * (1 - *cutShare)), KeepCount: *keepCount, Step: time.Second, Grace: 5 * time.Second,
+		})
+	})
+}
+
+// serveCopies calls fn while all of the lab's nodes run with the store.
+func (l *lab) serveCopies(launch cluster.Launch, fn func(context.Context) error) (err error) {
+	if err := l.copyStore(); err != nil {
 		return err
 	}
 	ctx := context.Background()
-	processes, err := l.StartAll(l.Nodes, cluster.Launch{Binary: *program})
+	processes, err := l.StartAll(l.Nodes, launch)
 	if err != nil {
 		return err
 	}
@@ -52,9 +54,38 @@ func runCut(l *lab, held int) (err error) {
 	if err := cluster.WaitReady(ctx, processes...); err != nil {
 		return err
 	}
-	return loadThroughCut(ctx, l, client.Retention{
-		Claims: int(float64(held) * (1 - *cutShare)), KeepCount: *keepCount, Step: time.Second, Grace: 5 * time.Second,
-	})
+	return fn(ctx)
+}
+
+// copyStore gives the other nodes the first's store, unless they have one.
+func (l *lab) copyStore() error {
+	settle := sync.OnceValue(l.settle)
+	for _, n := range l.Nodes[1:] {
+		data := filepath.Join(l.NodeDir(n), node.DataDir)
+		if _, err := os.Stat(data); err == nil {
+			continue
+		} else if err := settle(); err != nil {
+			return err
+		} else if err := os.CopyFS(data, os.DirFS(l.dataDir())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settle keeps the store open until it has finished the packing and merging that its filling left.
+func (l *lab) settle() error {
+	const look, idle = 1500 * time.Millisecond, 100 * time.Millisecond
+	s, err := l.openStore(disk.OS)
+	if err != nil {
+		return err
+	}
+	for used := look; used > idle; {
+		before := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		time.Sleep(look)
+		used = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - before
+	}
+	return s.Close()
 }
 
 func loadThroughCut(ctx context.Context, l *lab, policy client.Retention) error {

@@ -24,7 +24,7 @@ import (
 type lab struct {
 	*cluster.Cluster
 	nodeDir  string
-	agents   []cluster.Agent
+	keyFiles []string // of all nodes' agents
 	registry *identity.Registry
 }
 
@@ -36,14 +36,19 @@ func openLab(dir string, agents int) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &lab{Cluster: c, nodeDir: c.NodeDir(c.Nodes[0]), agents: c.Nodes[0].Agents}
+	l := &lab{Cluster: c, nodeDir: c.NodeDir(c.Nodes[0])}
+	for _, n := range c.Nodes {
+		for _, agent := range n.Agents {
+			l.keyFiles = append(l.keyFiles, filepath.Join(c.NodeDir(n), node.AgentsDir, agent.Name+identity.KeySuffix))
+		}
+	}
 	l.registry, err = identity.Open(disk.OS, filepath.Join(l.nodeDir, node.RecordsDir))
 	return l, err
 }
 
 func foundLab(dir string, agents int) (_ *cluster.Cluster, err error) {
 	plan := cluster.Plan{Nodes: 1, AgentsPerNode: agents}
-	if *cutShare > 0 {
+	if *cutShare > 0 || *leafRate > 0 {
 		plan.Nodes = 3
 		if plan.Port, releasePorts, err = cluster.ReservePorts(2 * plan.Nodes); err != nil {
 			return nil, err
@@ -88,8 +93,8 @@ type author struct {
 
 func newAuthor(l *lab, archive traffic.Archive, ids ledger) (*author, error) {
 	a := &author{Archive: archive, lab: l.registry.Lab(), ledger: ids}
-	for _, agent := range l.agents {
-		key, err := identity.ReadAgentKey(filepath.Join(l.nodeDir, node.AgentsDir, agent.Name+identity.KeySuffix))
+	for _, file := range l.keyFiles {
+		key, err := identity.ReadAgentKey(file)
 		if err != nil {
 			return nil, err
 		}

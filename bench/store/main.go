@@ -8,6 +8,7 @@
 //
 // With -keep it collects as a node does, and -millions counts all that it has taken in.
 // With -serve it ends by running a node on a small machine, under ingest and skewed reads.
+// With -leaf it ends by measuring what live claims cost a real leaf that holds the store.
 // With -cut it ends by measuring a drop on three real nodes.
 //
 // A later run with the same folder and workload carries on from the last stage.
@@ -33,7 +34,7 @@ var (
 	ledgerPath  = flag.String("ledger", "", "the file that keeps the claims' ids (default DIR/ledger)")
 	millions    = flag.String("millions", "1,2,5", "the store's size after each stage, in millions of claims")
 	seed        = flag.Uint64("seed", 1, "seed of the workload")
-	agents      = flag.Int("agents", 4000, "agents in the lab")
+	agents      = flag.Int("agents", 4000, "agents on each node")
 	large       = flag.Bool("large", false, "add bodies and evidence, for about 700 bytes a claim")
 	summaries   = flag.Int("summaries", 1, "derivations with 32 to 255 parents in 10,000 claims")
 	cores       = flag.Int("cores", 8, "cores for the store; GOMAXPROCS limits the signing")
@@ -74,7 +75,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	a, err := newAuthor(l, traffic.Archive{Seed: *seed, Agents: len(l.agents), Large: *large, Summaries: *summaries, Kept: kept()}, ids)
+	a, err := newAuthor(l, traffic.Archive{Seed: *seed, Agents: len(l.keyFiles), Large: *large, Summaries: *summaries, Kept: kept()}, ids)
 	for _, upTo := range stages {
 		if err == nil && upTo >= ids.claims() {
 			err = runStage(l, a, upTo, upTo == slices.Max(stages))
@@ -82,6 +83,9 @@ func run() error {
 	}
 	if err == nil && *readRates != "" {
 		return runServed(l, a)
+	}
+	if err == nil && *leafRate > 0 {
+		return runLeaf(l, a)
 	}
 	if err == nil && *cutShare > 0 {
 		return runCut(l, ids.claims())

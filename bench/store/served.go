@@ -24,15 +24,15 @@ import (
 
 var (
 	readRates = flag.String("serve", "", "at the end, run a node on a small machine, with so many reads a second in each phase; the first phase only warms it")
-	phaseFor  = flag.Duration("phase", 30*time.Second, "with -serve, how long each phase lasts")
-	waveEvery = flag.Duration("wave", 100*time.Millisecond, "with -serve, the time between waves of claims")
+	phaseFor  = flag.Duration("phase", 30*time.Second, "with -serve or -leaf, how long each phase lasts")
+	waveEvery = flag.Duration("wave", 100*time.Millisecond, "with -serve or -leaf, the time between waves of claims")
 	kills     = flag.Int("kills", 0, "with -serve, kill the node after its phases, empty the cache and start again, so many times")
 	each      = flag.Int("each", 0, "with -serve, end with so many reads of each kind, one at a time, and count their disk reads")
 )
 
 // servedRoom is how many claims the ledger must have room for beyond the last stage.
 func servedRoom() int {
-	if *readRates == "" {
+	if *readRates == "" && *leafRate == 0 {
 		return 0
 	}
 	return 10_000_000
@@ -128,11 +128,12 @@ type wave struct {
 	end   int
 }
 
-func (s *served) signWaves() (waves []wave, err error) {
+// signWaves signs a phase's claims, which come a gap apart.
+func (s *served) signWaves(gap time.Duration) (waves []wave, err error) {
 	first := int(s.held.Load())
 	for n, due := first, *waveEvery; due <= *phaseFor; due += *waveEvery {
 		var lines bytes.Buffer
-		for ; n < first+int(due/traffic.ClaimGap); n++ {
+		for ; n < first+int(due/gap); n++ {
 			block, err := s.block(n)
 			if err = errors.Join(err, json.NewEncoder(&lines).Encode(client.Block{Payload: block.Payload, Signature: block.Signature[:]})); err != nil {
 				return nil, err
@@ -145,7 +146,7 @@ func (s *served) signWaves() (waves []wave, err error) {
 
 // runPhase times everything from when it was due, so a node that falls behind is charged for its queue.
 func (s *served) runPhase(ctx context.Context, rate int) error {
-	waves, err := s.signWaves()
+	waves, err := s.signWaves(traffic.ClaimGap)
 	before, usageErr := s.machine.usage()
 	if err = errors.Join(err, usageErr); err != nil {
 		return err
