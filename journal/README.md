@@ -723,7 +723,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1521. A drop grew a compressed log](bugs/1521-a-drop-grew-a-compressed-log.md)
 - [1522. Expired text stays in a dictionary](bugs/1522-expired-text-stays-in-a-dictionary.md)
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
-- [1541. The index outgrows a total when drops come fast (open)](bugs/1541-the-index-outgrows-a-total.md)
+- [1541. The index outgrows a total when drops come fast](bugs/1541-the-index-outgrows-a-total.md)
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)
 - [1650. In a heal, a watermark passes a receipt whose claim is not held](bugs/1650-a-watermark-passes-a-receipt.md)
 - [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)

@@ -74,6 +74,8 @@ type Compactor struct {
 
 	busy sync.Mutex  // held for a commit or a reclaim, and to change owed
 	owed atomic.Bool // there may be room to take back
+	// arrears counts the claims that were dropped while room was still owed for earlier ones.
+	arrears atomic.Uint64
 	// recent is what the last drops took, the latest first. It is guarded by busy.
 	recent []*seqset.Set
 
@@ -94,6 +96,12 @@ func New(host Host, parts Parts) *Compactor {
 
 // Owes reports whether dropped claims may still take room. That is so from before the note of their drop shows.
 func (c *Compactor) Owes() bool { return c.owed.Load() }
+
+// A reclaim is overdue once its arrears are this share of the claims held.
+const overdueShare = 4
+
+// Overdue reports whether drops come faster than Reclaim can end. Each stops it, so the next must let it finish first.
+func (c *Compactor) Overdue(held uint64) bool { return c.arrears.Load() > held/overdueShare }
 
 // Note returns the note of the last Commit or SetNote. It changes just before the claims vanish. Do not write to it.
 func (c *Compactor) Note() []byte { return *c.note.Load() }

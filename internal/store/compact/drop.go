@@ -197,7 +197,9 @@ func (d *Drop) take(ctx context.Context, patience time.Duration, note []byte) (*
 	if err := d.c.host.Read(func(now tally.Pinned) error { return d.follow(brief, now) }); err != nil {
 		return nil, err
 	}
-	d.c.owed.CompareAndSwap(false, d.ledger.Seqs.Len() > 0)
+	if !d.c.owed.CompareAndSwap(false, d.ledger.Seqs.Len() > 0) {
+		d.c.arrears.Add(d.ledger.Seqs.Len())
+	}
 	d.c.note.Store(&note)
 	if d.ledger.Seqs.Len() > 0 {
 		if err := d.c.Tally.Drop(d.tally); err != nil {

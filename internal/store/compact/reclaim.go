@@ -36,7 +36,9 @@ func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 		}
 	}
 	c.owed.Store(err != nil)
-	if errors.Is(err, context.Canceled) {
+	if err == nil {
+		c.arrears.Store(0)
+	} else if errors.Is(err, context.Canceled) {
 		return ctx.Err()
 	}
 	return err
