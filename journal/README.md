@@ -142,6 +142,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [When to leave an uplink, and which to take](design/silent-uplinks.md)
 - [Watermarks under a slewed clock](design/slewed-clocks.md)
 - [What breaks next: 10,000 nodes](design/ten-thousand-nodes.md)
+- [The pace of waves](design/the-pace-of-waves.md)
 - [The size of the window](design/the-size-of-the-window.md)
 - [Waves on a tree, or announce-then-pull on a mesh](design/tree-or-mesh.md) (superseded)
 - [Two ways to every node](design/two-trees.md)

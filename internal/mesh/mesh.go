@@ -147,6 +147,7 @@ func Start(c Config) (*Mesh, error) {
 		Join:        func() error { return c.Registry.Join(c.Self) },
 		Arrivals:    m.arrivals,
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Packer: m.packer, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
+		Cores:      float64(runtime.NumCPU()),
 		Mending:    c.Store.Mending,
 		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Ended: files.holders.Places, Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})

@@ -7,5 +7,7 @@ Both now pass on seeds 1 to 55. `TestABurstSpreadsNoSlowerThanSteadyLoad` is unc
 The deep tree's test passes because it was changed. `TestADeepTreeSpreadsWithinAWaveAndAPush` allows 200 ms, not 165, and its claims cite only what their node holds. With the old load and limit the first seed gives a p99 of 243 ms,
 so the delay is worse than it was. A claim whose node lacks its parent waits for two waves, and [waves are longer](../design/two-trees.md) to save processor time. No fix was tried.
 
-**Half fixed,** and open until waves are shorter. A pending claim went to one keeper only, and by the second tree it missed a wave. It now goes to the first tree's. With the old load the p99 is 178 ms on each of 8 seeds, and the test has that load again.
-The old limit of 165 ms stays out of reach, since a wave lasts 175 ms by choice.
+**Half fixed.** A pending claim went to one keeper only, and by the second tree it missed a wave. It now goes to the first tree's. With the old load the p99 is 178 ms on each of 8 seeds, and the test has that load again.
+The old limit of 165 ms stayed out of reach, since a wave lasted 175 ms by choice.
+
+**Fixed** by [shorter waves](../design/the-pace-of-waves.md). The test has its first load and its limit of 165 ms again.

@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// A keeper starts a group at most every groupGap, while crowd peers send to it in each crowdTime. With fewer, the
-	// wait would save little, and hold up an agent that publishes one claim after another.
+	// A keeper starts a group at most every shortGap, while crowd peers send to it in each crowdTime. With fewer, the
+	// wait would save little, and hold up an agent that publishes one claim after another. Larger groups cost less, so
+	// that grows to groupGap as the lab runs short of processor.
+	shortGap  = time.Millisecond
 	groupGap  = 4 * time.Millisecond
 	crowd     = 16
 	crowdTime = 50 * time.Millisecond
@@ -120,8 +122,10 @@ func (k *Keeper) NextGroup() time.Duration {
 	switch {
 	case len(k.queued) == 0 || !k.crowded:
 		return 0
-	case k.asked:
+	case k.asked && k.links.Conditions.Load != links.KeepsUp:
 		return k.groupAt + groupGap
+	case k.asked:
+		return k.groupAt + k.links.Conditions.Crowding.Between(shortGap, groupGap)
 	}
 	return k.groupAt + idleGap
 }

@@ -1,5 +1,7 @@
 package links
 
+import "time"
+
 // Heal is how far a heal in this node's trees has come. Each stage includes those before it.
 type Heal uint8
 
@@ -26,6 +28,14 @@ const (
 	Strained
 )
 
+// Crowding is how short of processor the lab's machines are for their load, from 0 to 1.
+type Crowding float64
+
+// Between returns a time that goes from roomy to packed with it.
+func (c Crowding) Between(roomy, packed time.Duration) time.Duration {
+	return roomy + time.Duration(float64(c)*float64(packed-roomy))
+}
+
 // Conditions says whether a node and its lab are busy or healing. The protocol works them out in each Advance, and its parts only read them.
 type Conditions struct {
 	// Established is that of package coverage, and Split is set if the node does not cover a quarter of the lab.
@@ -39,6 +49,10 @@ type Conditions struct {
 	Urgent bool
 	// Occupied is set if live claims take much of its store's time, or it is short of processor.
 	Occupied bool
+
+	// Wave is how long the lab's waves last while it is busy and keeps up. Package pace sets both.
+	Wave     time.Duration
+	Crowding Crowding
 }
 
 // Settled reports whether there is time for what can wait, such as audits and moves in the trees.

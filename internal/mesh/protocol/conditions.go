@@ -8,8 +8,9 @@ func (m *Machine) assessHeal() {
 	c.Heal, c.Pulling = v.Heal, m.repair.Busy()
 }
 
-func (m *Machine) assessLoad() {
+func (m *Machine) assessLoad(rate int) {
 	c := &m.links.Conditions
 	c.Load, c.Urgent = m.flow.Load(m.gate.Refusing())
+	c.Wave, c.Crowding = m.pace.Advance(m.tree.Tree(0).Leads(), rate)
 	c.Occupied = m.spread.Busy()+m.keeper.Busy() > 0.25 || m.links.Starved()
 }

@@ -93,6 +93,9 @@ func (h host) Heartbeat(l *links.Link) *wire.Heartbeat {
 	if l.Purpose() == wire.Tree {
 		h.tree.Of(l).Tell(l, heartbeat)
 		h.flow.Tell(l, heartbeat)
+		if h.tree.Of(l).Number() == 0 {
+			h.pace.Tell(l, heartbeat)
+		}
 		heartbeat.Stuck = h.spread.Stuck() || h.keeper.Needs() > 2*links.Grace
 		heartbeat.Epochs = h.disk.EpochsFor(l)
 		heartbeat.Poll = h.poll.Tell(h.tree.Of(l).Number(), l)
@@ -109,6 +112,9 @@ func (h host) FirstSpans() bool    { return h.tree.FirstSpans() }
 func (h host) Arrived(l *links.Link, heartbeat links.Heard) {
 	h.tree.Of(l).Hear(l, heartbeat)
 	h.flow.Hear(l, heartbeat)
+	if h.tree.Of(l).Number() == 0 {
+		h.pace.Hear(l, heartbeat.Heartbeat)
+	}
 	h.poll.Arrived(h.tree.Of(l).Number(), l, heartbeat)
 	h.receipts.Hear(h.tree.Of(l).Number(), l, heartbeat)
 	h.cuts.Hear(l, heartbeat.Cuts)

@@ -38,7 +38,7 @@ func (n *node) countConfirmed() *int {
 // Each frame wakes a node, which costs as much as several claims do.
 func TestABusyLabWakesEachNodeSeldom(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 111, hosts: 111, rate: 1000})
+	w := running(t, setup{nodes: 111, hosts: 111, rate: 1000, crowded: everyRank})
 	w.run(2 * time.Second)
 	sent := w.streamsFrom()
 	w.run(3 * time.Second)
@@ -50,7 +50,7 @@ func TestABusyLabWakesEachNodeSeldom(t *testing.T) {
 
 func TestABurstSpreadsNoSlowerThanSteadyLoad(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 30, rate: 1000})
+	w := running(t, setup{nodes: 30, rate: 1000, crowded: everyRank})
 	for _, n := range w.all {
 		n.perBlock = 30 * time.Microsecond
 	}
@@ -66,7 +66,7 @@ func TestADeepTreeSpreadsWithinAWaveAndAPush(t *testing.T) {
 	w := running(t, setup{nodes: 250, rate: 100})
 	w.run(5 * time.Second) // until every makeshift uplink is left
 	spread, _ := w.measure(4 * time.Second)
-	atMost(t, "p99 to spread", spread, 200*time.Millisecond)
+	atMost(t, "p99 to spread", spread, 68*time.Millisecond)
 }
 
 func TestAWaveIsPassedOnWithoutReadingTheLog(t *testing.T) {
@@ -145,7 +145,7 @@ func TestASlowChildSkipsAFloodAndPullsIt(t *testing.T) {
 
 func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 21, hosts: 21, rate: 1000})
+	w := running(t, setup{nodes: 21, hosts: 21, rate: 1000, crowded: everyRank})
 	w.delay = func(from, _ int) time.Duration {
 		if from == 0 {
 			return w.upTo(40 * time.Millisecond)

@@ -131,7 +131,7 @@ func TestConfirmsShareAFlush(t *testing.T) {
 
 func TestAFewKeepersFlushInGroups(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 60, hosts: 60})
+	w := running(t, setup{nodes: 60, hosts: 60, crowded: everyRank})
 	w.run(5 * time.Second)
 	var answers []*int
 	for _, n := range w.all {

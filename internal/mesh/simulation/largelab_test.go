@@ -9,8 +9,10 @@ import (
 )
 
 // largeLab is large and busy enough for the root's children to take turns, and for keepers to gather.
-func largeLab(t *testing.T) *world {
-	w := running(t, setup{nodes: 52, hosts: 52})
+func largeLab(t *testing.T) *world { return largeLabWith(t, nil) }
+
+func largeLabWith(t *testing.T, crowded func(rank int) bool) *world {
+	w := running(t, setup{nodes: 52, hosts: 52, crowded: crowded})
 	w.run(3 * time.Second)
 	w.rate, w.citesHeld = 500, true
 	w.run(2 * time.Second)
@@ -19,7 +21,11 @@ func largeLab(t *testing.T) *world {
 
 func TestALargeLabTakesTurnsAndNobodyAsks(t *testing.T) {
 	t.Parallel()
-	w := largeLab(t)
+	checkTurns(t, largeLabWith(t, everyRank), 190*time.Millisecond, 170)
+	checkTurns(t, largeLab(t), 70*time.Millisecond, 510)
+}
+
+func checkTurns(t *testing.T, w *world, within time.Duration, aboutWaves int) {
 	last, closest, waves, wants := time.Duration(0), time.Hour, 0, 0
 	for _, n := range w.all {
 		n.tamper = func(message wire.Message) wire.Message {
@@ -32,9 +38,9 @@ func TestALargeLabTakesTurnsAndNobodyAsks(t *testing.T) {
 		}
 	}
 	spread, _ := w.measureBeside(2 * time.Second)
-	atMost(t, "p99 to spread", spread, 190*time.Millisecond)
+	atMost(t, "p99 to spread", spread, within)
 	atMost(t, "requests for claims", wants, 0)
-	if closest < 5*time.Millisecond || waves < 150 || waves > 190 {
+	if closest < 5*time.Millisecond || waves < aboutWaves-20 || waves > aboutWaves+20 {
 		t.Errorf("%d waves left for ten children in 3 s, and two within %v", waves, closest)
 	}
 }

@@ -121,7 +121,7 @@ func (n *node) startAssuming(ready bool) {
 	n.packer = packing.NewPacker(func() int { return 1 })
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
-		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer,
+		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer, Cores: n.cores(),
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})

@@ -138,7 +138,7 @@ func TestManySlowNodesAreSoonLeavesOfBothTrees(t *testing.T) {
 			w.run(10 * time.Second)
 			refused := w.refusedBeside(slow...)
 			spread, _ := w.measureBeside(3*time.Second, slow...)
-			atMost(t, "p99 to spread", spread, 600*time.Millisecond)
+			atMost(t, "p99 to spread", spread, 300*time.Millisecond)
 			atMost(t, "publishes refused", w.refusedBeside(slow...)-refused, 0)
 			w.noLapses(slow...)
 		})

@@ -52,7 +52,7 @@ func TestNoNodeServesManyInALargeHeal(t *testing.T) {
 func TestEveryNodeStartsToPullAsASplitHeals(t *testing.T) {
 	t.Parallel()
 	const missing = 12_000
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		w := halvesLacking(t, setup{nodes: 16, rate: 10, seed: *seedFlag*10 + seed}, missing)
 		w.heal()
 		w.within(3200*time.Millisecond, "pulling", func() error {
@@ -121,7 +121,7 @@ func TestFourNodesEachServeOne(t *testing.T) {
 			uneven++
 		}
 	}
-	atMost(t, "heals in which one node served two", uneven, 4)
+	atMost(t, "heals in which one node served two", uneven, 3)
 }
 
 func TestOneNodesBacklogReachesAllSoon(t *testing.T) {

@@ -112,7 +112,7 @@ func TestANodeWhoseNetworkFlapsRefusesNothing(t *testing.T) {
 func TestABurstFromAnIdleNodeOfALargeLabIsTakenQuickly(t *testing.T) {
 	t.Parallel()
 	for _, others := range []int{0, 300} {
-		w := running(t, setup{nodes: 128, rate: others})
+		w := running(t, setup{nodes: 128, rate: others, crowded: everyRank})
 		w.citesHeld = true
 		w.run(2 * time.Second)
 		n, taken := w.all[70], 0

@@ -11,7 +11,7 @@ import (
 // wave is what a node that leads a tree has yet to send to some of its children.
 type wave struct {
 	tree int
-	// turn, unless it is 0, is how far into each maxWave a wave of that length leaves.
+	// turn, unless it is 0, is how far into each maxWave a wave of that length leaves. Shorter ones leave in proportion.
 	turn time.Duration
 	// falling is the stored claims whose blocks are to go, in the order of the log. echo is those that are only to be named.
 	falling []*entry
@@ -19,9 +19,8 @@ type wave struct {
 	// news counts those that the other tree has not had. There have been any, or a full wave, since a moment.
 	news  int
 	since time.Duration
-	// follows is set once one of the first tree's waves has ended. If the last wave was full, it filled in filledIn.
-	follows  bool
-	filledIn time.Duration
+	// firstAt is when the last of the first tree's waves ended, or 0 if none has since this one left. If that was full, it filled in filledIn.
+	firstAt, filledIn time.Duration
 	// announced is set if the next heartbeat would say something new.
 	announced bool
 	// The last frame left at leftAt. While its wave has more to send, goal is 1 more than the position at which that ends.
@@ -74,8 +73,10 @@ func (s *Spread) echo(tree int, a *arrival) {
 	for _, w := range s.waves {
 		if w.tree == tree {
 			w.falling = slices.DeleteFunc(w.falling, func(e *entry) bool { return e.echoed&only(tree) != 0 })
-			w.echo, w.follows = append(w.echo, keys...), w.follows || tree > 0 && a.frame.Heartbeat != nil
-			w.news, w.since = len(w.falling), s.links.Now()
+			w.echo, w.news, w.since = append(w.echo, keys...), len(w.falling), s.links.Now()
+			if tree > 0 && a.frame.Heartbeat != nil {
+				w.firstAt = s.links.Now()
+			}
 		}
 	}
 }
@@ -106,7 +107,7 @@ func (s *Spread) lead(w *wave) {
 		}
 	case s.links.Due(s.nextWave(w) + lag), news && lag == 0:
 		w.goal = s.log.head + 1
-	case w.follows && s.links.Due(w.leftAt+maxWave-s.waveLength()*9/8), news: // short waves are followed a few at a time
+	case s.follows(w), news:
 		w.goal = s.log.since(now-s.grace()) + 1
 	default:
 		return
@@ -115,7 +116,7 @@ func (s *Spread) lead(w *wave) {
 	if w.news >= fullWave {
 		w.filledIn = now - w.leftAt
 	}
-	w.leftAt, w.follows, w.announced = now, false, false
+	w.leftAt, w.firstAt, w.announced = now, 0, false
 	due, _ := slices.BinarySearchFunc(w.falling, w.goal-1, func(e *entry, end uint64) int { return int(e.position - end) })
 	p, rest := s.log.gather(w.falling[:due])
 	for _, e := range w.falling[:due-len(rest)] {

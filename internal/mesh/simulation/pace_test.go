@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/pace"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+func everyRank(int) bool { return true }
+
+func (n *node) cores() float64 {
+	neighbours := float64(n.w.nodes) / float64(n.w.hosts)
+	if n.w.crowded != nil && n.w.crowded(n.rank) {
+		return neighbours / 100
+	}
+	return neighbours
+}
+
+func (w *world) spreadsIn(wave time.Duration, dead ...*node) {
+	w.t.Helper()
+	spread, _ := w.measureBeside(time.Second, dead...)
+	if spread < wave*9/10 || spread > wave+20*time.Millisecond {
+		w.t.Errorf("the p99 to spread is %v, where waves should last %v", spread, wave)
+	}
+}
+
+func TestTheMedianMachineSetsThePace(t *testing.T) {
+	t.Parallel()
+	for wave, crowded := range map[time.Duration]func(int) bool{
+		pace.ShortWave: func(rank int) bool { return rank < 5 || rank > 15 }, // both roots, and just under half of all
+		pace.LongWave:  func(rank int) bool { return rank >= 5 && rank <= 15 },
+	} {
+		t.Run(fmt.Sprint(wave), func(t *testing.T) {
+			w := running(t, setup{nodes: 21, hosts: 21, crowded: crowded})
+			w.rate, w.citesHeld = 1000, true
+			w.run(2 * time.Second)
+			w.spreadsIn(wave)
+		})
+	}
+}
+
+func TestThePaceOutlivesItsRootAndForgetsTheDead(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 21, hosts: 21, crowded: func(rank int) bool { return rank < 12 }})
+	w.rate, w.citesHeld = 1000, true
+	for _, step := range []struct {
+		dead int
+		wave time.Duration
+	}{{1, pace.LongWave}, {5, pace.ShortWave}} {
+		for _, n := range w.all[:step.dead] {
+			if n.machine != nil {
+				n.kill()
+			}
+		}
+		w.run(4 * time.Second)
+		w.spreadsIn(step.wave, w.all[:step.dead]...)
+	}
+}
+
+func TestAKeeperGathersBrieflyUnlessTheLabIsCrowded(t *testing.T) {
+	t.Parallel()
+	_, stored := largeLab(t).measureBeside(time.Second)
+	atMost(t, "p99 to a 201", stored, 4500*time.Microsecond)
+}
+
+// Asking the second tree for what is only a little late would add to the work that has made it so.
+func TestACrowdedLabWaitsLongerForItsFirstTree(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 21, hosts: 21, crowded: everyRank})
+	w.rate, w.citesHeld = 1000, true
+	w.run(2 * time.Second)
+	late, wants := w.all[5], 0
+	w.delay = func(from, to int) time.Duration {
+		if from == 0 && to == late.rank {
+			return 120 * time.Millisecond
+		}
+		return time.Millisecond
+	}
+	late.tamper = func(message wire.Message) wire.Message {
+		if _, is := message.(*wire.Want); is {
+			wants++
+		}
+		return message
+	}
+	w.run(2 * time.Second)
+	atMost(t, "requests for claims", wants, 0)
+}
