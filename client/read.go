@@ -27,6 +27,8 @@ type FindingQuery struct {
 // ClaimQuery selects claims. Zero fields select every accepted claim.
 type ClaimQuery struct {
 	Finding, Agent string
+	// On selects the claims that have this parent, and About the observations and derivations that concern this claim.
+	On, About string
 	// Since is inclusive and Until exclusive. Both go by the clock in the id.
 	Since, Until time.Time
 	// Pending lists the claims that wait for ancestors instead of the accepted ones.
@@ -92,10 +94,10 @@ func (c *Client) Evidence(ctx context.Context, finding, like, after string) (Evi
 	return read[EvidencePage](ctx, c, findingPath(finding)+"/evidence", params{}.text("like", like).text("after", after))
 }
 
-// Claims returns one page of claims, in id order or, by finding or agent, in the order in which the node accepted them.
+// Claims returns one page of claims, in id order or, with Finding, Agent, On or About, in the order in which the node accepted them.
 // A page may be short or empty and still have a Next.
 func (c *Client) Claims(ctx context.Context, q ClaimQuery) (ClaimPage, error) {
-	query := params{}.text("finding", q.Finding).text("agent", q.Agent).
+	query := params{}.text("finding", q.Finding).text("agent", q.Agent).text("on", q.On).text("about", q.About).
 		time("since", q.Since).time("until", q.Until).
 		number("limit", q.Limit).text("after", q.After)
 	if q.Pending {

@@ -60,7 +60,7 @@ func selectStatement(query *client.FindingQuery, args []string) {
 
 // refuseEmptyFilters keeps a script whose variable is unset from selecting everything.
 func refuseEmptyFilters(cmd *cobra.Command, args []string) error {
-	for _, name := range []string{"search", "subject", "prefix", "verdict", "agent"} {
+	for _, name := range []string{"search", "subject", "prefix", "verdict", "agent", "on", "about"} {
 		if flag := cmd.LocalFlags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 			return fmt.Errorf("--%s is empty; leave it out to select everything", name)
 		}

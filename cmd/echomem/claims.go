@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -16,22 +18,27 @@ func init() { commands = append(commands, newClaimsCommand) }
 func newClaimsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "claims",
-		Short:   "List an agent's claims, or those of a span of time",
-		Long:    "List claims, oldest first. One agent's come in the order in which the node accepted them.",
-		Example: "  echomem claims --agent fuzz-2 --since 2h\n  echomem claims --follow --state warehouse.state >> claims.jsonl",
+		Short:   "List claims by agent or time, or those on or about a claim",
+		Long:    "List claims, oldest first. With --agent, --on or --about they come in the order in which the node accepted them.",
+		Example: "  echomem claims --agent fuzz-2 --since 2h\n  echomem claims --on CLAIM\n  echomem claims --follow --state warehouse.state >> claims.jsonl",
 		Args:    arguments(0, 0),
 	}
 	var query client.ClaimQuery
 	cmd.Flags().StringVar(&query.Agent, "agent", "", "only this agent's")
+	cmd.Flags().StringVar(&query.On, "on", "", "only those that rest directly on the claim with this `id`")
+	cmd.Flags().StringVar(&query.About, "about", "", "only those that concern the claim with this `id`")
 	timeFlag(cmd, "since", &query.Since, "only from this moment on")
 	timeFlag(cmd, "until", &query.Until, "only before this moment")
 	pageFlags(cmd, &query.Limit, &query.After)
 	following := cmd.Flags().Bool("follow", false, "print every claim as JSON Lines, and then each new one")
 	state := cmd.Flags().String("state", "", "with --follow, remember in this `file` what has been printed")
-	for _, filter := range []string{"agent", "since", "until", "limit", "after"} {
+	for _, filter := range []string{"agent", "on", "about", "since", "until", "limit", "after"} {
 		cmd.MarkFlagsMutuallyExclusive("follow", filter)
 	}
 	return withReadSession(cmd, func(s *session, _ []string) error {
+		if err := cmp.Or(s.completeClaimID("--on", &query.On), s.completeClaimID("--about", &query.About)); err != nil {
+			return err
+		}
 		switch {
 		case *following:
 			return s.followClaims(*state)
@@ -53,6 +60,20 @@ func newClaimsCommand() *cobra.Command {
 		s.noteMore(page.Next)
 		return nil
 	})
+}
+
+// completeClaimID makes a flag's value, if it has one, a claim's whole id.
+func (s *session) completeClaimID(flag string, id *string) error {
+	if *id == "" {
+		return nil
+	}
+	whole, wholeErr := s.wholeID(*id)
+	ids, err := pasted.ClaimIDs(whole)
+	if err = cmp.Or(wholeErr, err); err != nil {
+		return fmt.Errorf("%s: %w", flag, err)
+	}
+	*id = ids[0]
+	return nil
 }
 
 // streamClaimList prints the JSON of one claimList, and holds only a page of it at a time.

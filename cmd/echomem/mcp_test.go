@@ -147,7 +147,7 @@ func TestMCPStory(t *testing.T) {
 		names = append(names, tool.Name)
 	}
 	slices.Sort(names)
-	if strings.Join(names, " ") != "compare derive explain health observe relay resolve retract search" {
+	if strings.Join(names, " ") != "claims compare derive explain health next observe relay resolve retract search" {
 		t.Fatalf("tools: %v", names)
 	}
 

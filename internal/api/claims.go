@@ -26,6 +26,8 @@ type compareParams struct {
 type claimsParams struct {
 	Finding string `query:"finding"`
 	Agent   string `query:"agent"`
+	On      string `query:"on" doc:"A claim's id. Only the claims that have it as a parent."`
+	About   string `query:"about" doc:"A claim's id, held or not. Only the observations and derivations that name it in about."`
 	Since   string `query:"since" doc:"RFC 3339. The lowest clock of an id."`
 	Until   string `query:"until" doc:"RFC 3339. Ids have a lower clock than this."`
 	Status  string `query:"status" enum:"accepted,pending"`
@@ -133,11 +135,25 @@ func (p *claimsParams) query() (q query.ClaimQuery, err error) {
 		}
 		q.Finding = &finding
 	}
+	if q.On, err = parseOptionalID("on", p.On); err != nil {
+		return q, err
+	}
+	if q.About, err = parseOptionalID("about", p.About); err != nil {
+		return q, err
+	}
 	if q.Since, err = parseLowerBound("since", p.Since); err != nil {
 		return q, err
 	}
 	q.Until, err = parseUpperBound("until", p.Until)
 	return q, err
+}
+
+func parseOptionalID(field, text string) (*claim.ID, error) {
+	if text == "" {
+		return nil, nil
+	}
+	id, err := parseID(field, text)
+	return &id, err
 }
 
 func (s *server) listClaims(c *call, params *claimsParams) (client.ClaimPage, error) {

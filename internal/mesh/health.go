@@ -13,6 +13,17 @@ func (m *Mesh) Health() (nodes map[string]health.Node) {
 	return nodes
 }
 
+// SetNotice names what gives the few bytes that this node keeps telling all others. That must not block.
+func (m *Mesh) SetNotice(notice func(now time.Time) string) {
+	m.input(func(time.Duration) { m.machine.SetNotice(notice) })
+}
+
+// Notices returns, by name, those of the other nodes that are not silent.
+func (m *Mesh) Notices() (notices map[string]string) {
+	m.input(func(time.Duration) { notices = m.machine.Notices() })
+	return notices
+}
+
 // watchVitals samples the machine until the mesh stops.
 func (m *Mesh) watchVitals(dataDir string) {
 	probe := disk.NewProbe(dataDir)

@@ -72,6 +72,7 @@ func (w *world) check(s *Store, delivered []*made) {
 		w.checkQueries(s, o)
 		w.checkLists(s, o)
 		w.checkCitations(s, accepted, pending)
+		w.checkNext(s, o)
 		w.checkAgents(s, accepted)
 	}
 }

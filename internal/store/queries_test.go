@@ -8,6 +8,7 @@ import (
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/query/explain"
+	"tallowreach.example/echomem/internal/query/next"
 	"tallowreach.example/echomem/internal/query/watch"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -18,12 +19,13 @@ import (
 type reads struct {
 	*query.Queries
 	*watch.Streams
+	*next.Dealer
 }
 
 func (s *Store) reads() reads {
 	if s.dropObserver.Load() == nil {
 		q := query.New(s)
-		s.dropObserver.CompareAndSwap(nil, new(DropObserver(reads{q, watch.New(q)})))
+		s.dropObserver.CompareAndSwap(nil, new(DropObserver(reads{q, watch.New(q), next.New(q, "node")})))
 	}
 	return (*s.dropObserver.Load()).(reads)
 }

@@ -24,6 +24,7 @@ from .models import (
     Uncounted,
     View,
     Witness,
+    Work,
 )
 from .pages import Pages
 from .stream import Stream
@@ -56,4 +57,5 @@ __all__ = [
     "Unreachable",
     "View",
     "Witness",
+    "Work",
 ]

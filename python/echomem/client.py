@@ -24,6 +24,7 @@ from .models import (
     NodeStatus,
     Request,
     Roots,
+    Work,
     format_time,
     parse,
 )
@@ -272,19 +273,45 @@ class Client:
         finding: str | None = None,
         *,
         agent: str | None = None,
+        on: str | None = None,
+        about: str | None = None,
         since: datetime | None = None,
         until: datetime | None = None,
         pending: bool = False,
     ) -> Pages[Claim]:
-        """Iterate over accepted claims, or over pending ones, in the order of GET /v1/claims."""
+        """Iterate over accepted claims, or over pending ones, in the order of GET /v1/claims.
+
+        `on` selects those that have a claim as a parent, and `about` those that concern one.
+        """
         query = {
             "finding": finding,
             "agent": agent,
+            "on": on,
+            "about": about,
             "since": format_time(since) if since else None,
             "until": format_time(until) if until else None,
             "status": "pending" if pending else None,
         }
         return self._pages(Claim, "claims", query)
+
+    def next(
+        self,
+        *,
+        prefix: str | None = None,
+        verdict: str | None = None,
+        want: int | None = None,
+        limit: int | None = None,
+        patience: float | timedelta | None = None,
+    ) -> Work:
+        """Get open findings with under `want` witnesses (2), on whose subjects this agent gave no verdict.
+
+        Other agents get other findings. This one gets the same `limit` (1) again until it has
+        published a verdict, or `patience` has run out: the seconds that one verification may take (600).
+        """
+        seconds = patience.total_seconds() if isinstance(patience, timedelta) else patience
+        length = None if seconds is None else f"{seconds:f}s"
+        work = self._read("/v1/next", prefix=prefix, verdict=verdict, want=want, limit=limit, patience=length)
+        return parse(Work, work | {"findings": [work | finding for finding in work["findings"]]})
 
     def feed(self, last_event_id: str | None = None) -> Stream[FeedEvent]:
         """Stream each claim that the node accepts from now on, or after an earlier event."""

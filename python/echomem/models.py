@@ -281,6 +281,14 @@ class Roots(View):
 
 
 @dataclass(frozen=True, slots=True)
+class Work(View):
+    """Findings to verify. While `waiting` is above 0, more may come: ask again soon."""
+
+    findings: tuple[Finding, ...]
+    waiting: int
+
+
+@dataclass(frozen=True, slots=True)
 class Comparison(View):
     """What claim b adds to claim a.
 

@@ -68,6 +68,18 @@ class RealNode(unittest.TestCase):
         self.assertRaises(Problem, self.ann.retract, right.id)
         self.assertEqual(self.ann.finding(self.ann.observe(self.subject, "bad").finding).count, 2)
 
+    def test_work_is_offered_until_it_is_done_and_references_lead_back(self):
+        bug = self.ann.observe(self.subject, "bad")
+        self.assertEqual(self.ann.next(prefix=self.subject).findings, ())
+        for patience in (None, 60.5, timedelta(hours=1)):
+            [finding] = self.bob.next(prefix=self.subject, verdict="bad", limit=2, patience=patience).findings
+            self.assertEqual((finding.id, finding.roster), (bug.finding, 3))
+        second, echo = self.bob.observe(finding=finding.id, about=[bug.id]), self.bob.relay(bug.id)
+        work = self.bob.next(prefix=self.subject, want=3)
+        self.assertEqual((work.findings, work.waiting), ((), 0))
+        self.assertEqual([claim.id for claim in self.ann.claims(on=bug.id)], [echo.id])
+        self.assertEqual([claim.id for claim in self.ann.claims(about=bug.id)], [second.id])
+
     def test_a_resolve_is_a_fall_and_a_regression_a_rise(self):
         with self.ann.watch(1, prefix=self.subject, open=True) as watch:
             bug = self.ann.observe(self.subject, "bad")

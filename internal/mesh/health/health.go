@@ -75,6 +75,7 @@ type Table struct {
 	duplicate duplicate
 	dials     dials
 	distances distances
+	notice    func(now time.Time) string
 }
 
 type greeting struct{ digest, serial uint64 }
@@ -165,6 +166,9 @@ func bounded(r wire.Report) wire.Report {
 	for i := range r.Warnings {
 		r.Warnings[i] = clip(r.Warnings[i])
 	}
+	if len(r.Notice) > maxNotice {
+		r.Notice = ""
+	}
 	return r
 }
 
@@ -204,10 +208,13 @@ func (t *Table) reportChanges() {
 	state, why := t.ownState()
 	next.State, next.Why, next.Warnings = uint8(state), why, t.warnings.List()
 	next.Full = t.config.Full()
+	if t.notice != nil {
+		next.Notice = t.notice(t.config.Clocks.Dating())
+	}
 	changed := next.State != t.own.State || next.Full != t.own.Full || next.Why != t.own.Why || len(next.Warnings) != len(t.own.Warnings)
 	reworded := !slices.Equal(next.Warnings, t.own.Warnings) &&
 		t.links.Now() >= t.reportedAt+rewordPerNode*time.Duration(t.links.Roster().Len())
-	if changed || reworded || t.duplicate.outbid || t.own.Version == 0 {
+	if changed || reworded || next.Notice != t.own.Notice || t.duplicate.outbid || t.own.Version == 0 {
 		t.report(next)
 	}
 }

@@ -26,6 +26,8 @@ type Report struct {
 	Place uint64
 	// Full is set while its disk has no room for publishes.
 	Full bool
+	// Notice is what its API has for the others'.
+	Notice string
 }
 
 func (m *Health) fields(c *codec) {
@@ -52,4 +54,5 @@ func (m *Report) fields(c *codec) {
 	list(c, 8, &m.Warnings, warningBytes, func(w *string) { c.text(bare, w) })
 	c.uint64(9, &m.Place)
 	c.flag(10, &m.Full)
+	c.text(11, &m.Notice)
 }

@@ -28,7 +28,7 @@ func examples() []Message {
 	heartbeat.Sharing, heartbeat.Wave = []Sharing{{Nodes: 300, PerCore: 2}, {Nodes: 1}}, time.Second
 	heartbeat.Receipts = &Receipts{New: []Receipt{{Node: 1, Serial: 2, Age: 3, IDs: ids}, {Node: 4}}, Ages: []byte{0, 5}}
 	heartbeat.Clocks = &Clocks{Wall: 9, Ages: []byte{0, 3}, Offsets: []Offset{{1, -7000}}}
-	heartbeat.Health = &Health{Digest: 1, Alone: true, Reports: []Report{{1, 2, 3, 4, "a:1", 5, "disk", []string{"its clock is a year ahead"}, 7, true}, {Key: 2, Version: 1, Process: 6}}}
+	heartbeat.Health = &Health{Digest: 1, Alone: true, Reports: []Report{{1, 2, 3, 4, "a:1", 5, "disk", []string{"its clock is a year ahead"}, 7, true, "\xa0"}, {Key: 2, Version: 1, Process: 6}}}
 	return []Message{
 		&Hello{Lowest: 4, Highest: 5, Release: "v1", Level: 2, Purpose: Tree, Ready: true, Trusted: true, Process: 2, Clock: time.Hour, Epoch: 4, YourEpoch: 5, Roster: 6, Records: [32]byte{3}},
 		&Summary{Buckets: []byte{1, 2}},

@@ -46,6 +46,8 @@ func New(node *client.Client, version string) *sdk.Server {
 	addTool(m, "search", searchDescription, reads, s.search)
 	addTool(m, "explain", explainDescription, reads, s.explain)
 	addTool(m, "compare", compareDescription, reads, s.compare)
+	addTool(m, "claims", claimsDescription, reads, s.claims)
+	addTool(m, "next", nextDescription, reads, s.next)
 	addTool(m, "health", healthDescription, reads, s.health)
 	addTool(m, "observe", observeDescription, writes, s.observe)
 	addTool(m, "relay", relayDescription, writes, s.relay)

@@ -1,0 +1,202 @@
+package next
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// backlog is what searches have learnt of one filter's findings, so that each need not go over them again.
+// It is filled only as far back as they go, and costs ingest nothing.
+type backlog struct {
+	want    int
+	wording query.Wording
+	usedAt  time.Time
+
+	// Invariant: among the claims below followed, maybe has every finding from floor up that the filter selects.
+	maybe           *seqset.Set
+	floor, followed uint64
+	// That holds under this edition of the census, and while so many claims have been dropped.
+	edition, dropped uint64
+
+	candidates map[uint64]*candidate // some of maybe
+	agents     map[uint64]*agent     // by the hash of the name
+}
+
+// candidate is a finding that the filter selects. Times are in µs.
+type candidate struct {
+	finding uint64
+	key     uint32 // the start of its id
+	need    int    // more witnesses, or 0 if that must be worked out again
+	// passedAt is since when this node has had an agent for it but left it to others, and offeredAt when it was last offered. Each may be 0.
+	passedAt, offeredAt int64
+	// unjudged has some agents that had no verdict on its subject, each with its spoken of that time.
+	unjudged map[uint64]uint64
+}
+
+type agent struct {
+	// spoken is above the seq of its last observation or derivation that was followed, and spokeAt is the time of that.
+	spoken  uint64
+	spokeAt int64
+	// judged has some findings on whose subjects it has a verdict.
+	judged seqset.Set
+}
+
+const (
+	listedAtOnce   = 4096
+	mostCandidates = 32 << 10
+	// Following so many claims is always cheap.
+	fewClaims = 16 << 10
+)
+
+func (b *backlog) restart(v *query.View) {
+	b.maybe, b.floor, b.followed = new(seqset.Set), v.Head.Claims, v.Head.Claims
+	b.edition, b.dropped, b.agents = v.Tally.Edition, v.Dropped, map[uint64]*agent{}
+	for _, c := range b.candidates {
+		c.need, c.unjudged = 0, nil
+	}
+}
+
+func (b *backlog) agent(hash uint64) *agent {
+	if b.agents[hash] == nil {
+		b.agents[hash] = new(agent)
+	}
+	return b.agents[hash]
+}
+
+// follow heeds the claims that have come since it last did, unless it costs less to start again.
+func (b *backlog) follow(v *query.View) (err error) {
+	if b.edition != v.Tally.Edition || b.dropped != v.Dropped || v.Head.Claims-b.followed > max(fewClaims, b.followed-b.floor) {
+		b.restart(v)
+	}
+	started := false
+	scanErr := v.Index.EachRow(b.followed, v.Head.Claims, func(r *tally.Row) bool {
+		started = started || r.Starts()
+		err = b.heed(v, r)
+		return err == nil
+	})
+	if err = cmp.Or(err, scanErr); err == nil && started {
+		err = v.MayMatch(&b.wording, b.followed)(math.MaxUint64, func(finding uint64) bool {
+			b.maybe.Add(finding)
+			return true
+		})
+	}
+	if err == nil {
+		b.followed = v.Head.Claims
+	}
+	return err
+}
+
+func (b *backlog) heed(v *query.View, r *tally.Row) error {
+	if r.States() {
+		a := b.agent(hashOf(v.Census.Name(r.Signer)))
+		a.spoken, a.spokeAt = r.Seq+1, int64(r.At)
+	}
+	if r.Role != counting.Bystander && !r.Starts() {
+		b.doubt(r.Finding)
+	}
+	if !r.Shakes() {
+		return nil
+	}
+	shaken, err := v.ShakenBy(r)
+	for _, finding := range shaken {
+		b.doubt(finding)
+	}
+	return err
+}
+
+// doubt is for a finding whose count may have changed.
+func (b *backlog) doubt(finding uint64) {
+	if finding >= b.floor {
+		b.maybe.Add(finding)
+	}
+	if c := b.candidates[finding]; c != nil {
+		c.need = 0
+	}
+}
+
+// below returns the newest finding below a seq that the filter may select.
+func (b *backlog) below(v *query.View, seq uint64) (finding uint64, found bool, err error) {
+	for {
+		if finding, found = b.maybe.Prev(seq); found && finding >= b.floor || b.floor == 0 {
+			return finding, found, nil
+		}
+		listed, floor := 0, uint64(0)
+		err := v.MayMatch(&b.wording, 0)(b.floor-1, func(finding uint64) bool {
+			b.maybe.Add(finding)
+			listed++
+			if listed == listedAtOnce {
+				floor = finding
+			}
+			return listed < listedAtOnce
+		})
+		if err != nil {
+			return 0, false, err
+		}
+		b.floor = floor
+	}
+}
+
+// examine returns a finding as a candidate, or nil if the filter does not select it.
+func (b *backlog) examine(v *query.View, finding uint64) (*candidate, error) {
+	c := b.candidates[finding]
+	if c != nil && c.need > 0 {
+		return c, nil
+	}
+	f, selected, err := b.selects(v, finding)
+	if err != nil {
+		return nil, err
+	} else if !selected {
+		b.maybe.Remove(finding)
+		delete(b.candidates, finding)
+		return nil, nil
+	}
+	if c == nil {
+		if len(b.candidates) == mostCandidates {
+			clear(b.candidates)
+		}
+		c = &candidate{finding: finding, key: binary.BigEndian.Uint32(f.ID[:])}
+		b.candidates[finding] = c
+	}
+	c.need = b.want - f.OpenCount
+	return c, nil
+}
+
+func (b *backlog) selects(v *query.View, finding uint64) (f query.Finding, selected bool, err error) {
+	s, err := v.Latest(finding)
+	if err != nil || s.Dead {
+		return f, false, err
+	}
+	if f, err = v.Numbers(&s, v.Census, false); err != nil || f.OpenCount == 0 || f.OpenCount >= b.want {
+		return f, false, err
+	}
+	err = v.Describe(&f, finding)
+	return f, b.wording.Matches(&f), err
+}
+
+// judged reports whether an agent has a verdict on a candidate's subject.
+func (b *backlog) judged(v *query.View, c *candidate, hash uint64) (bool, error) {
+	a := b.agent(hash)
+	if a.judged.Contains(c.finding) {
+		return true, nil
+	} else if spoken, known := c.unjudged[hash]; known && spoken == a.spoken {
+		return false, nil
+	}
+	judged, err := v.HasJudged(func(name string) bool { return hashOf(name) == hash }, c.finding)
+	switch {
+	case err != nil:
+	case judged:
+		a.judged.Add(c.finding)
+	case c.unjudged == nil:
+		c.unjudged = map[uint64]uint64{hash: a.spoken}
+	default:
+		c.unjudged[hash] = a.spoken
+	}
+	return judged, err
+}
