@@ -17,7 +17,7 @@ const (
 	bytesPerCore = 6 << 20
 	mostSaved    = 250 * time.Millisecond
 	// A dictionary's index costs up to 8 MiB, and as much time as packing 2 MB. So only a node that is given over leastRate bytes
-	// a second makes one, once it has been given leastWanted more than that. In a large lab, that is the first root alone.
+	// a second makes one, once it has been given leastWanted more than that. In a large lab, that is the roots alone.
 	leastRate, leastWanted = 32 << 10, 96 << 10
 	// A claim counts for at least usualClaim bytes of those.
 	usualClaim = 1 << 10
@@ -44,7 +44,7 @@ func NewPacker(cores func() int) *Packer { return &Packer{countCores: cores} }
 
 func perSecond(rate int, d time.Duration) int { return int(float64(rate) * d.Seconds()) }
 
-// steer takes the time that has passed, and reports whether the lab's dictionary should be indexed. The root packs however
+// steer takes the time that has passed, and reports whether the lab's dictionary should be indexed. A root packs however
 // busy it is, since each claim that it leaves plain is packed by every node.
 func (p *Packer) steer(lab *pack.Dictionary, elapsed time.Duration, root, busy bool) bool {
 	p.mu.Lock()
@@ -136,7 +136,7 @@ func (p *Packer) Complete(frames []pack.Frame) (all []pack.Frame) {
 	return all
 }
 
-// AtRoot returns a store which, while this node is the first root, packs what comes plain before it is stored.
+// AtRoot returns a store which, while this node is a root, packs what comes plain before it is stored.
 // Each wave is then only copied from the log, however many children have a turn.
 func (p *Packer) AtRoot(s links.Store) links.Store { return rootStore{s, p} }
 

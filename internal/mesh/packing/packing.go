@@ -1,7 +1,7 @@
 // Package packing decides who packs a claim, and with which dictionary.
 //
 // A claim is packed once, and every other node stores and passes on those bytes. A node that publishes much packs its
-// own. The first root packs what reaches it plain, and a node that serves a backlog what lies plain in its log. Each has a
+// own. A node that makes waves packs what reaches it plain, and a node that serves a backlog what lies plain in its log. Each has a
 // budget, past which claims simply stay plain.
 //
 // The first root chooses the lab's dictionary. It goes down the first tree, and each node waits a little before it packs
@@ -22,6 +22,8 @@ const (
 	step = links.Grace
 	// A new dictionary is given noticePerNode to reach each node of the lab, and mostNotice in all.
 	noticePerNode, mostNotice = 20 * time.Millisecond, 3 * time.Second
+	// A node that is between uplinks makes waves for less than leastLead, which is not worth an index.
+	leastLead = time.Second
 )
 
 // Store is what packing needs of the store.
@@ -32,9 +34,10 @@ type Store interface {
 	PutDictionary(*pack.Dictionary)
 }
 
-// Tree is the first tree.
+// Tree is the node's place in the trees.
 type Tree interface {
 	FirstTree() (uplink *links.Link, children []*links.Link)
+	MakesWaves() bool
 }
 
 // Table is a node's part in sharing the lab's dictionary.
@@ -46,13 +49,15 @@ type Table struct {
 	// newest came at newestAt, and takes the place of any current once the lab has had notice.
 	current, newest    *pack.Dictionary
 	newestAt, lookedAt time.Duration
+	// followedAt is when the node last made no waves.
+	followedAt time.Duration
 	// indexing is set while a job readies the packer.
 	indexing bool
 }
 
 // New returns a Table that steers a Packer.
 func New(t *links.Table, s Store, tree Tree, p *Packer) *Table {
-	return &Table{links: t, store: s, tree: tree, packer: p, lookedAt: t.Now()}
+	return &Table{links: t, store: s, tree: tree, packer: p, lookedAt: t.Now(), followedAt: t.Now()}
 }
 
 // Advance does what is due. A node that is not ready may have only old dictionaries, so it chooses none.
@@ -65,6 +70,10 @@ func (t *Table) Advance() {
 	t.lookedAt = now
 	uplink, children := t.tree.FirstTree()
 	root := t.links.Conditions.Established && uplink == nil && (len(children) > 0 || t.links.Roster().Alone())
+	if !t.tree.MakesWaves() {
+		t.followedAt = now
+	}
+	leads := root || now >= t.followedAt+leastLead
 	var chosen *pack.Dictionary
 	if root {
 		chosen = t.store.PackingDictionary()
@@ -72,7 +81,7 @@ func (t *Table) Advance() {
 		chosen = uplink.LabDictionary()
 	}
 	if cmp.Or(chosen, t.newest) == nil {
-		t.packer.steer(nil, elapsed, root, false) // or all that it is given meanwhile would pass for a high rate
+		t.packer.steer(nil, elapsed, leads, false) // or all that it is given meanwhile would pass for a high rate
 		return
 	}
 	if chosen != nil && chosen.ID() != t.newest.ID() {
@@ -90,7 +99,7 @@ func (t *Table) Advance() {
 			t.links.Offer(l, t.current)
 		}
 	}
-	if t.packer.steer(t.current, elapsed, root, t.links.Starved() || t.links.Conditions.Load == links.Strained) && !t.indexing {
+	if t.packer.steer(t.current, elapsed, leads, t.links.Starved() || t.links.Conditions.Load == links.Strained) && !t.indexing {
 		t.indexing = true
 		d := t.current
 		t.links.Work(func() { t.packer.use(d) }, func() { t.indexing = false })
