@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/pack"
-	"tallowreach.example/echomem/internal/store"
 )
 
 const (
@@ -136,32 +134,8 @@ func (p *Packer) Complete(frames []pack.Frame) (all []pack.Frame) {
 	return all
 }
 
-// AtRoot returns a store which, while this node is a root, packs what comes plain before it is stored.
-// Each wave is then only copied from the log, however many children have a turn.
-func (p *Packer) AtRoot(s links.Store) links.Store { return rootStore{s, p} }
-
-type rootStore struct {
-	links.Store
-	packer *Packer
-}
-
-func (s rootStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.Result, error) {
-	s.packer.mu.Lock()
-	root := s.packer.root
-	s.packer.mu.Unlock()
-	packed := 0
-	for i := range o.Frames {
-		packed += len(o.Frames[i].Blocks)
-	}
-	if root && packed < len(blocks) {
-		var plain []claim.Block
-		codes := pack.CodesOf(o.Frames, blocks)
-		for i := range blocks {
-			if codes == nil || codes[i].IsZero() {
-				plain = append(plain, blocks[i])
-			}
-		}
-		o.Frames = slices.Concat(o.Frames, s.packer.Pack(plain))
-	}
-	return s.Store.Ingest(blocks, o)
+func (p *Packer) isRoot() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.root
 }
