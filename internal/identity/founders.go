@@ -52,7 +52,7 @@ func PlanMerge(held, export [][]byte) (m Merge, err error) {
 	m.Policies = encodedWhere(theirs, func(r *record) bool { return r.Kind == retention })
 	m.Records = slices.Concat(encodedWhere(theirs, isEnrolment), encodedWhere(theirs, func(r *record) bool { return !isEnrolment(r) && r.Kind != retention }))
 
-	before, old := newView(slices.Clone(ours)), newView(slices.Clone(theirs))
+	before, old := newView(ours), newView(theirs)
 	after := newView(append(slices.DeleteFunc(theirs, func(r *record) bool {
 		return before.byID[r.id] != nil || len(ours) > 0 && r.Lab != ours[0].Lab // the node refuses another lab's
 	}), ours...))

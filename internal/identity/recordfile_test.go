@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
@@ -201,5 +204,39 @@ func TestOneForgeryAmongManyRecordsIsRefusedAlone(t *testing.T) {
 	added, err := identity.NewRegistry(lab.Authority.Public()).Add(append(records, records[:200]...)...)
 	if added != 999 || !errors.Is(err, identity.ErrBadRecord) {
 		t.Errorf("added %d: %v", added, err)
+	}
+}
+
+// BenchmarkYearsOfRecords takes 208,000 enrolments as a peer sends them, and then one more. It looks a signer up after each change.
+func BenchmarkYearsOfRecords(b *testing.B) {
+	lab := identitytest.NewLab(b)
+	registry, records := open(b, bundle(b, lab)), manyEnrolments(lab, 208_000)
+	raise, _ := lab.Authority.RaiseLevel(3)
+	add(b, registry, raise)
+	change := func(records [][]byte) {
+		old := registry.View()
+		add(b, registry, records...)
+		registry.View().Since(old)
+		registry.Signer(claim.EnrolmentID{})
+	}
+	began := time.Now()
+	for frame := range slices.Chunk(records, 1024) {
+		change(frame)
+	}
+	all := time.Since(began)
+	for b.Loop() {
+		change(manyEnrolments(lab, 1))
+	}
+	b.ReportMetric(all.Seconds(), "s-for-all")
+}
+
+// BenchmarkAddNode adds a node and its address to 1,000 nodes and 5,000 agents.
+func BenchmarkAddNode(b *testing.B) {
+	lab := largeLab(b)
+	registry := open(b, bundle(b, lab))
+	for b.Loop() {
+		if err := registry.Announce(lab.AddNode("new", ""), "new:1", "new"); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

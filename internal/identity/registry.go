@@ -125,7 +125,7 @@ func (r *Registry) add(sound []*record) (added int, err error) {
 	if unsaved := r.unsaved.Load(); unsaved != nil {
 		fresh = r.sift(old, slices.Concat(unsaved.records, fresh))
 	}
-	next := newView(slices.Concat(old.records, fresh))
+	next := old.with(fresh)
 	if err = r.save(next); disk.IsFull(err) && r.makeRoom != nil {
 		r.makeRoom(err)
 		err = r.save(next)

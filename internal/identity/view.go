@@ -1,12 +1,9 @@
 package identity
 
 import (
-	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -85,7 +82,7 @@ type View struct {
 	permanent        []Node
 	rekeyed          map[string]bool
 	digests          digests
-	signers          func() map[claim.EnrolmentID]Signer
+	signers          map[claim.EnrolmentID]Signer
 	stale            chan struct{}
 }
 
@@ -103,115 +100,6 @@ func (e ending) covers(enrolment *record, k kind) bool {
 type endingKey struct {
 	kind kind
 	name string
-}
-
-// newView works out the state from verified, distinct records, which it keeps.
-func newView(records []*record) *View {
-	v := &View{
-		byID:       make(map[claim.EnrolmentID]*record, len(records)),
-		nodes:      map[string]*record{},
-		agents:     map[string]*record{},
-		placed:     map[string]*record{},
-		superseded: map[string][]*record{},
-		addresses:  map[claim.EnrolmentID]*record{},
-		endings:    map[endingKey][]ending{},
-		rekeyed:    map[string]bool{},
-		voids:      map[string][]Void{},
-		withheld:   map[claim.ID]bool{},
-		stale:      make(chan struct{}),
-	}
-	for _, r := range records {
-		v.apply(r)
-	}
-	v.records = slices.DeleteFunc(records, func(r *record) bool {
-		return r.Kind == address && v.addresses[r.Enrolment] != r
-	})
-	for _, r := range v.records {
-		v.byID[r.id] = r
-		if r.Kind == agentEnrolment && v.agents[r.Name] != r {
-			v.superseded[r.Name] = append(v.superseded[r.Name], r)
-		} else if r.Kind == nodeEnrolment && v.addresses[r.id] != nil {
-			keepLatest(v.placed, r.Name, r)
-		}
-	}
-	var retired []Node
-	for _, n := range v.Nodes() {
-		if n.Address == "" && n.Expected != "" && !n.Retired && !n.Revoked {
-			v.awaited = append(v.awaited, n)
-		}
-		switch n = v.inPlace(n); {
-		case n.Revoked || n.Address == "" || n.Retired && n.Ephemeral:
-		case n.Retired:
-			retired = append(retired, n)
-		default:
-			v.roster = append(v.roster, n)
-		}
-	}
-	if !slices.ContainsFunc(v.roster, func(n Node) bool { return !n.Joining && !n.Ephemeral }) { // only the retired hold the lab's claims
-		v.roster = append(v.roster, v.lastToLeave(retired)...)
-	}
-	slices.SortFunc(v.roster, func(a, b Node) int {
-		return cmp.Or(bytes.Compare(a.Rank[:], b.Rank[:]), cmp.Compare(a.Name, b.Name))
-	})
-	v.permanent = slices.DeleteFunc(slices.Clone(v.roster), func(n Node) bool { return n.Ephemeral })
-	v.policies = policiesOf(v.retentions)
-	v.digests, v.signers = digestsOf(v.records), sync.OnceValue(v.allSigners)
-	return v
-}
-
-// inPlace gives a key whose address is not known the place of the name's last key that had one. A handshake brings an
-// enrolment without its address, and that must take nobody off the roster.
-func (v *View) inPlace(n Node) Node {
-	if n.Address != "" || n.Revoked || v.placed[n.Name] == nil {
-		return n
-	}
-	before := v.node(v.placed[n.Name])
-	before.Enrolment, before.Rank, before.Expected, before.Ephemeral = n.Enrolment, n.Rank, n.Expected, n.Ephemeral
-	return before
-}
-
-func (v *View) apply(r *record) {
-	switch r.Kind {
-	case address:
-		keepLatest(v.addresses, r.Enrolment, r)
-		return
-	case nodeEnrolment:
-		if v.nodes[r.Name] != nil {
-			v.rekeyed[r.Name] = true
-		}
-		keepLatest(v.nodes, r.Name, r)
-	case agentEnrolment:
-		keepLatest(v.agents, r.Name, r)
-	case nodeRevocation, agentRevocation, retirement:
-		if r.Kind != retirement {
-			v.addWithdrawal(r)
-		}
-		key := endingKey{r.Kind, r.Name}
-		v.endings[key] = append(v.endings[key], ending{r.Issued, r.Follows, v.Withdrawals(), r.Unseen})
-	case void:
-		v.addWithdrawal(r)
-		v.voids[r.Name] = append(v.voids[r.Name], Void{r.Since, r.Until, v.Withdrawals()})
-	case retention:
-		v.retentions = append(v.retentions, r)
-	case featureLevel:
-		v.level, v.began = max(v.level, r.Level), min(cmp.Or(v.began, r.Level), r.Level)
-	case zonesRequired:
-		v.zonesRequired = true
-	case withholding:
-		if r.Finding != (claim.FindingID{}) {
-			v.withheldFindings = append(v.withheldFindings, r.Finding)
-		}
-		if !v.withheld[r.Claim] {
-			v.withheld[r.Claim], v.withheldIDs = true, append(v.withheldIDs, r.Claim)
-		}
-	}
-	v.lastIssued = max(v.lastIssued, r.Issued)
-}
-
-func keepLatest[K comparable](latest map[K]*record, key K, r *record) {
-	if r.supersedes(latest[key]) {
-		latest[key] = r
-	}
 }
 
 // ended finds the first ending of a kind and name that covers an enrolment.
@@ -322,14 +210,13 @@ func (v *View) Admits(id claim.EnrolmentID) bool {
 
 // Signer finds an agent enrolment, superseded and revoked ones included.
 func (v *View) Signer(id claim.EnrolmentID) (Signer, bool) {
-	signer, known := v.signers()[id]
+	signer, known := v.signers[id]
 	return signer, known
 }
 
-// allSigners spares each claim the misses of the cache that lie between its enrolment's id and its key.
-func (v *View) allSigners() map[claim.EnrolmentID]Signer {
-	signers := make(map[claim.EnrolmentID]Signer, len(v.agents))
-	for _, r := range v.records {
+// addSigners enters those of some records. That spares each claim the misses of the cache that lie between its enrolment's id and its key.
+func (v *View) addSigners(signers map[claim.EnrolmentID]Signer, records []*record) map[claim.EnrolmentID]Signer {
+	for _, r := range records {
 		if r.Kind == agentEnrolment {
 			signers[r.id] = Signer{Origin: r.Name, Node: r.Node, Key: r.verifier, RevokedAt: v.revokedAt(r), Voids: v.voids[r.Name]}
 		}

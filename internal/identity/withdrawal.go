@@ -3,7 +3,6 @@ package identity
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 )
 
 // Void withdraws an origin's observations and derivations in a range of time.
@@ -55,10 +54,10 @@ func (v *View) IfVoided(name string, spans ...Void) *View {
 
 // assuming adds records that nobody has signed, so the result must not reach a peer or a disk.
 func (v *View) assuming(statements ...statement) *View {
-	records := slices.Clone(v.records)
+	var records []*record
 	for _, s := range statements {
 		s.Issued = math.MaxUint64
 		records = append(records, &record{statement: s})
 	}
-	return newView(records)
+	return v.with(records)
 }
