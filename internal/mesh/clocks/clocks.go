@@ -36,7 +36,7 @@ type Table struct {
 	config   Config
 	roster   *roster.Roster
 	readings []reading // by rank; this node's own is not kept
-	// hosts numbers each permanent node's host, from 0 to hostCount.
+	// hosts numbers each permanent node's host, from 0 to hostCount. An ephemeral node has -1.
 	hosts     []int32
 	hostCount int
 
@@ -81,6 +81,7 @@ func (t *Table) follow() {
 	t.hosts = make([]int32, r.Len())
 	for rank := range r.Nodes {
 		if r.Nodes[rank].Ephemeral {
+			t.hosts[rank] = -1
 			continue
 		}
 		host := r.Nodes[rank].Host

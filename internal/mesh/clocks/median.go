@@ -81,7 +81,7 @@ func (t *Table) Median() Median {
 func (t *Table) vote(age time.Duration) Median {
 	votes := t.votes[:0]
 	for rank, r := range t.readings {
-		if t.roster.Nodes[rank].Ephemeral {
+		if t.hosts[rank] < 0 {
 			continue
 		}
 		if rank == t.roster.Rank {

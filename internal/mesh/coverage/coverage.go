@@ -77,6 +77,7 @@ type Table struct {
 	agesAt time.Duration
 	// median is the watermark behind MedianAge, or 0 if that is out of date.
 	median time.Duration
+	marks  []time.Duration // reused
 }
 
 // New returns a Table that covers nobody.
@@ -156,7 +157,7 @@ func (t *Table) Covers(rank int, now time.Duration) bool {
 // MedianAge returns that of the watermarks of the others in this node's trees, up to Lifetime, or 0 if there are none.
 func (t *Table) MedianAge(now time.Duration) time.Duration {
 	if t.median == 0 {
-		var marks []time.Duration
+		marks := t.marks[:0]
 		for rank := range t.entries {
 			if t.members.Has(rank) && rank != t.roster.Rank {
 				marks = append(marks, t.entries[rank].at)
@@ -165,8 +166,7 @@ func (t *Table) MedianAge(now time.Duration) time.Duration {
 		if len(marks) == 0 {
 			return 0
 		}
-		slices.Sort(marks)
-		t.median = max(1, marks[len(marks)/2])
+		t.marks, t.median = marks, max(1, middle(marks))
 	}
 	return min(now-t.median, Lifetime)
 }

@@ -86,7 +86,7 @@ func New(t *links.Table, c Config) *Table {
 	table := &Table{
 		links: t, config: c, own: wire.Report{Key: roster.Key(self), Process: t.Process(), Place: c.Place, Address: self.Address},
 		reports: map[uint64]entry{}, sent: map[*links.Link]uint64{}, greeted: map[*links.Link]greeting{},
-		startedAt: t.Now(), warnings: new(Warnings), distances: distances{}, duplicate: duplicate{settled: c.Past.Settled},
+		startedAt: t.Now(), warnings: new(Warnings), distances: distances{least: map[string]distance{}}, duplicate: duplicate{settled: c.Past.Settled},
 	}
 	table.suspect(c.Past.Place, c.Past.Address)
 	return table

@@ -82,7 +82,7 @@ func (t *Table) absentWarning() string {
 	r, silent := t.links.Roster(), 0
 	for rank := range r.Nodes {
 		heard, _ := t.config.Clocks.Heard(rank)
-		if n := &r.Nodes[rank]; rank != r.Rank && !n.Ephemeral && !n.Joining && t.links.Now() > max(heard, t.startedAt)+silentAfter {
+		if n := &r.Nodes[rank]; t.links.Now() > max(heard, t.startedAt)+silentAfter && rank != r.Rank && !n.Ephemeral && !n.Joining {
 			silent++
 		}
 	}

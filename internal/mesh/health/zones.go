@@ -10,33 +10,42 @@ import (
 // farTrip is the longest round trip between two machines of one site.
 const farTrip = 8 * time.Millisecond
 
-// distances has, by name, the least round trip to each peer that this node has dialled.
-type distances map[string]distance
+type distances struct {
+	// least has, by name, the least round trip to each peer that this node has dialled.
+	least map[string]distance
+	// wide is what far returned for the roster judged, which is nil once a distance has changed.
+	judged *roster.Roster
+	wide   bool
+}
 
 type distance struct {
 	address   string
 	roundTrip time.Duration
 }
 
-func (d distances) note(l *links.Link) {
+func (d *distances) note(l *links.Link) {
 	peer := l.Peer()
-	if least := d[peer.Name]; l.RoundTrip() > 0 && (least.address != peer.Address || l.RoundTrip() < least.roundTrip) {
-		d[peer.Name] = distance{peer.Address, l.RoundTrip()}
+	if least := d.least[peer.Name]; l.RoundTrip() > 0 && (least.address != peer.Address || l.RoundTrip() < least.roundTrip) {
+		d.least[peer.Name], d.judged = distance{peer.Address, l.RoundTrip()}, nil
 	}
 }
 
 // far reports whether a tenth of those on the roster are far away. In a large lab one slow handshake may be the only one for hours.
-func (d distances) far(r *roster.Roster) bool {
+func (d *distances) far(r *roster.Roster) bool {
+	if d.judged == r {
+		return d.wide
+	}
 	timed, far := 0, 0
 	for rank := range r.Nodes {
-		if least := d[r.Nodes[rank].Name]; least.address == r.Nodes[rank].Address && !r.Nodes[rank].Ephemeral {
+		if least := d.least[r.Nodes[rank].Name]; least.address == r.Nodes[rank].Address && !r.Nodes[rank].Ephemeral {
 			timed++
 			if least.roundTrip > farTrip {
 				far++
 			}
 		}
 	}
-	return far > 0 && 10*far >= timed
+	d.judged, d.wide = r, far > 0 && 10*far >= timed
+	return d.wide
 }
 
 // zonesWarning says why a 201 may not outlast a site, or why this node can give none.
