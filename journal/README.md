@@ -35,6 +35,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The lab's time](design/the-labs-time.md)
 - [Checking signatures eight at a time](design/vector-verifier.md)
 - [Version 6 of a block: reports, keys and own time](design/version-6.md)
+- [Making each view of the records from the last](design/views-that-share.md)
 
 ### Counting
 

@@ -16,6 +16,6 @@ The command could have skipped the enrolments that later ones replace. We kept t
 the case for this bug relied on, and so might an operator.
 
 **What is left.** Each change still builds the whole view again, which holds up a publish for about 0.4 s at this size, and a record takes about 1 KB of memory. A node that lacked all 208,000 took 61 s to get them from a peer, since it builds a view for each frame.
-A recent bundle avoids that.
+A recent bundle avoids that. Later, [views came to share](../design/views-that-share.md) what a change leaves alone.
 
 `TestAChangeDoesNotRewriteYearsOfEnrolments` cuts the power at each step of both kinds of save.
