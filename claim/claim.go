@@ -115,6 +115,14 @@ func (c *Claim) Finding() FindingID {
 	return FindingOf(c.Subject, c.Verdict, c.Body)
 }
 
+// Pair returns the Subject and SameAs of the claim's finding. A link's has the lesser first, whichever way it was stated.
+func (c *Claim) Pair() (subject, sameAs string) {
+	if c.SameAs != "" && c.SameAs < c.Subject {
+		return c.SameAs, c.Subject
+	}
+	return c.Subject, c.SameAs
+}
+
 // OwnTime is the claim's place among those of its origin. Unlike the clock of its id, no parent raises it.
 func (c *Claim) OwnTime() uint64 {
 	if c.After != 0 {

@@ -52,8 +52,9 @@ type Request struct {
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
 	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is withdrawn, so is this one."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
+	SameAs     string     `json:"same_as,omitempty" doc:"Observations only, in place of a verdict: another subject that is the same bug. The body may say why."`
 	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
-	Body       string     `json:"body,omitempty" doc:"Up to 64 KiB, kept byte for byte. Required where there is no verdict."`
+	Body       string     `json:"body,omitempty" doc:"Up to 64 KiB, kept byte for byte. Required where there is no verdict or same_as."`
 	Evidence   []Evidence `json:"evidence,omitempty" maxItems:"64"`
 	Confidence *float64   `json:"confidence,omitempty" minimum:"0" maximum:"1" doc:"Kept to four places."`
 	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N."`
@@ -79,6 +80,7 @@ type Claim struct {
 	ObservedAt  time.Time   `json:"observed_at,omitzero" doc:"The source's at."`
 	DerivedFrom []string    `json:"derived_from" doc:"The source's parents."`
 	Subject     string      `json:"subject"`
+	SameAs      string      `json:"same_as,omitempty" doc:"In a link: the subject that is the same bug."`
 	Verdict     string      `json:"verdict"`
 	Body        string      `json:"body"`
 	Evidence    []Evidence  `json:"evidence"`

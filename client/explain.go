@@ -21,6 +21,10 @@ type Explanation struct {
 	Echoes         int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
 	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
 	Similar        []Finding        `json:"similar" doc:"Findings whose subject differs only in letter case or old spelling, highest count first."`
+	Members        []Finding        `json:"members,omitempty" doc:"The findings that it is joined with, and itself, oldest first."`
+	Links          []Link           `json:"links,omitempty" doc:"The links that join its subject's group, and then those of its subject that do not hold yet."`
+	GroupTooLarge  bool             `json:"group_too_large,omitzero" doc:"Links connect more than 256 subjects, so none of them is joined."`
+	Alike          []Finding        `json:"alike,omitempty" doc:"Up to 10 findings with its verdict that are not joined with it, and whose subjects differ only in a line or a caller."`
 	More           bool             `json:"more,omitzero" doc:"A list was cut, for size. The counts are still exact."`
 	View
 }
@@ -32,6 +36,7 @@ type Testimony struct {
 	Node        string     `json:"node" doc:"The node on which it was signed."`
 	At          time.Time  `json:"at"`
 	Subject     string     `json:"subject"`
+	SameAs      string     `json:"same_as,omitempty"`
 	Verdict     string     `json:"verdict"`
 	Body        string     `json:"body"`
 	Evidence    []Evidence `json:"evidence"`

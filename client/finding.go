@@ -24,6 +24,13 @@ type Finding struct {
 
 	CitedWithdrawn int  `json:"cited_withdrawn,omitzero" doc:"The cited origins that are not counted, and have withdrawn all their observations beneath its derivations. Not in a watch's events."`
 	CitedUnchecked bool `json:"cited_unchecked,omitzero" doc:"Too much lies beneath its derivations to give cited_withdrawn. Explain one of them."`
+
+	JoinedCount     int    `json:"joined_count" doc:"count, over the findings with this verdict of all the subjects that links join. An origin or a run counts once."`
+	JoinedOpenCount int    `json:"joined_open_count" doc:"open_count, likewise."`
+	Group           *Group `json:"group,omitempty" doc:"Absent unless it is joined with another finding."`
+
+	SameAs string `json:"same_as,omitempty" doc:"Only in a link, which says that this and subject are one bug."`
+	Holds  bool   `json:"holds,omitzero" doc:"The link has standing witnesses on two nodes, or one that is a curator."`
 }
 
 // FindingPage is one page of findings. Next is empty on the last.

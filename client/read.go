@@ -19,6 +19,10 @@ type FindingQuery struct {
 	ByCount bool
 	// Open makes MinCount and ByCount go by OpenCount, and leaves out what is resolved and has not been seen since.
 	Open bool
+	// Joined goes by the numbers of each finding's group, and gives only the oldest of a group's findings that match.
+	Joined bool
+	// Links gives links too.
+	Links bool
 	// Limit is the size of a page, and After the Next of the page before.
 	Limit int
 	After string
@@ -79,7 +83,7 @@ func (c *Client) FindingNumbers(ctx context.Context, id string) (FindingDetail, 
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).
 		number("min_count", q.MinCount).number("min_cited", q.MinCited).
-		text("q", q.Search).number("min_nodes", q.MinNodes).time("since", q.Since).flag("open", q.Open).
+		text("q", q.Search).number("min_nodes", q.MinNodes).time("since", q.Since).flag("open", q.Open).flag("joined", q.Joined).flag("links", q.Links).
 		number("limit", q.Limit).text("after", q.After)
 	if q.ByCount {
 		query.text("sort", "count")

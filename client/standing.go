@@ -23,7 +23,8 @@ type StandingPage struct {
 func (c *Client) AllStanding(ctx context.Context, t Threshold, asOf time.Time) iter.Seq2[PastFinding, error] {
 	return pages("", func(after string) ([]PastFinding, string, error) {
 		query := params{}.time("as_of", asOf).number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).
-			text("verdict", t.Verdict).text("prefix", t.Prefix).flag("open", t.Open).number("limit", MaxLimit).text("after", after)
+			text("verdict", t.Verdict).text("prefix", t.Prefix).flag("open", t.Open).flag("joined", t.Joined).flag("links", t.Links).
+			number("limit", MaxLimit).text("after", after)
 		page, err := read[StandingPage](ctx, c, "/v1/standing", query)
 		return page.Findings, page.Next, err
 	})

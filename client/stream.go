@@ -24,10 +24,19 @@ type Threshold struct {
 	Changes bool
 	// Open makes MinCount and Changes go by OpenCount, which must then be at least 1. So a resolve is a fall, and a regression a rise.
 	Open bool
+	// Joined goes by the numbers of each finding's group, and gives only the oldest of a group's findings that match.
+	Joined bool
+	// Links gives links too.
+	Links bool
+	// Regroups, with Joined, adds an event for each change in the members of a group that stands.
+	Regroups bool
 }
 
 // CountOf returns the number that MinCount is of.
 func (t Threshold) CountOf(f Finding) int {
+	if t.Joined {
+		f = f.Joined()
+	}
 	if t.Open {
 		return f.OpenCount
 	}
@@ -59,7 +68,8 @@ func (c *Client) Feed(ctx context.Context, lastEventID string) (*Stream[FeedEven
 // Watch streams the findings that stand at or reach a threshold, and those that fall below it.
 func (c *Client) Watch(ctx context.Context, t Threshold, lastEventID string) (*Stream[WatchEvent], error) {
 	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).
-		text("verdict", t.Verdict).text("prefix", t.Prefix).flag("changes", t.Changes).flag("open", t.Open)
+		text("verdict", t.Verdict).text("prefix", t.Prefix).flag("changes", t.Changes).flag("open", t.Open).
+		flag("joined", t.Joined).flag("links", t.Links).flag("regroups", t.Regroups)
 	if t.FromNow {
 		query.text("from", "now")
 	}

@@ -40,6 +40,7 @@ type AgentUsage struct {
 	RecentBytes  uint64 `json:"recent_bytes"`
 	Revoked      bool   `json:"revoked,omitzero"`
 	ReadOnly     bool   `json:"read_only,omitzero"`
+	Curator      bool   `json:"curator,omitzero" doc:"A link holds on its word alone."`
 }
 
 // Agents lists the limit busiest agents of the whole lab, or all for 0. It answers while the node catches up.

@@ -28,7 +28,7 @@ func newAgentsCommand() *cobra.Command {
 			var table terminal.Table
 			table.Row("AGENT", "NODE", "RECENT CLAIMS", "RECENT BYTES", "CLAIMS", "BYTES")
 			for _, a := range usage.Agents {
-				name := a.Name + marks(mark(a.Revoked, "revoked"), mark(a.ReadOnly, "read-only"))
+				name := a.Name + marks(mark(a.Revoked, "revoked"), mark(a.ReadOnly, "read-only"), mark(a.Curator, "curator"))
 				table.Row(name, a.Node, a.RecentClaims, terminal.Bytes(a.RecentBytes), a.Claims, terminal.Bytes(a.Bytes))
 			}
 			table.Print(s.out)

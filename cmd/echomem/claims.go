@@ -126,7 +126,7 @@ func claimsTable(claims []client.Claim, statements bool) *terminal.Table {
 	table.Row(columns...)
 	for _, c := range claims {
 		agent := c.Agent + marks(mark(c.Revoked, "revoked"), mark(c.Retracted, mark(c.Kind == client.Relay, "source ")+withdrawnText(c.WithdrawnBy)))
-		verdict := verdictCell(client.Finding{Verdict: c.Verdict, Body: c.Body, Withheld: c.Withheld})
+		verdict := verdictCell(client.Finding{SameAs: c.SameAs, Verdict: c.Verdict, Body: c.Body, Withheld: c.Withheld})
 		table.Row([]any{timeText(c.At), c.Kind, agent, c.ID, verdict, c.Subject}[:len(columns)]...)
 	}
 	return table

@@ -109,6 +109,7 @@ func newEnrolAgentCommand() *cobra.Command {
 		flags    enrolFlags
 		nodeName string
 		readOnly bool
+		curator  bool
 	)
 	cmd := &cobra.Command{
 		Use:   "agent NAME --node NODE",
@@ -119,21 +120,27 @@ func newEnrolAgentCommand() *cobra.Command {
 		Args: arguments(1, 1),
 	}
 	flags.change = func(s *session, admin *cluster.Admin, args []string) (cluster.Change, func(), error) {
+		if readOnly && curator {
+			return cluster.Change{}, nil, errors.New("--curator: a read-only agent cannot publish a link")
+		}
 		enrol := admin.EnrolAgent
 		if readOnly {
 			enrol = admin.EnrolReader
-		} else if cmd.Flags().Changed("read-only") {
+		} else if curator {
+			enrol = admin.EnrolCurator
+		} else if cmd.Flags().Changed("read-only") || cmd.Flags().Changed("curator") {
 			enrol = admin.EnrolPublisher
 		}
 		done, err := enrol(s.ctx, args[0], nodeName, cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir)), flags.replace)
 		return done, func() {
 			s.print("Enrolled agent %s%s. Its token works once %s is in the %s/ folder of %s:\nECHOMEM_TOKEN=%s",
-				args[0], marks(mark(done.Agent.ReadOnly, "read-only")), done.KeyFile, node.AgentsDir, nodeName, done.Agent.Token)
+				args[0], marks(mark(done.Agent.ReadOnly, "read-only"), mark(done.Agent.Curator, "curator")), done.KeyFile, node.AgentsDir, nodeName, done.Agent.Token)
 		}, err
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&nodeName, "node", "", "the node that will hold the agent's key")
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "give a token that cannot publish, for the page or a pager; a name stays so until it is given --read-only=false")
+	cmd.Flags().BoolVar(&curator, "curator", false, "let its word alone join two subjects; a name stays so until it is given --curator=false")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the folder in which to write NAME.key (default nodes/NODE/agents beside the authority's key)")
 	cmd.Flags().BoolVar(&flags.replace, "replace", false, "move an agent that is enrolled already, or change its key")
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))

@@ -108,6 +108,7 @@ func (s *session) printExplanation(e client.Explanation) {
 	}
 	s.printOthers("Other findings on this subject:", e.Rivals)
 	s.printOthers("Counted apart, because the subject is spelt differently:", e.Similar)
+	s.printGrouping(e)
 	if e.More {
 		s.print("\nA list above was cut, for size. The counts are exact.")
 	}
@@ -148,7 +149,9 @@ func (s *session) printWitness(label string, w client.Testimony, f client.Findin
 		marks(mark(w.Kind == client.Derive, "its own conclusion"), mark(w.Retracted, "withdrawn")))
 	table := terminal.Table{Indent: "  "}
 	table.Field("claim", w.ID)
-	if w.Subject != f.Subject || w.Verdict != f.Verdict {
+	if w.SameAs != "" {
+		table.Field("observed", w.Subject, "same as "+w.SameAs)
+	} else if w.Subject != f.Subject || w.Verdict != f.Verdict {
 		table.Field("observed", strings.TrimSpace(w.Subject+" "+w.Verdict))
 	}
 	table.Field("node", w.Node)

@@ -17,6 +17,7 @@ func newFindingsCommand() *cobra.Command {
 		Long: "List findings, newest first, by subject with --prefix alone, or by --sort count.\n\n" +
 			"COUNT is the different agents that stand by this very statement: escalate on it.\n" +
 			"OPEN, shown if any is resolved, is those of them that have seen it since it was last resolved.\n" +
+			"JOINED, shown if any is joined, is the count of all the findings that are one bug with it.\n" +
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
 			"WITHDRAWN, shown if there are any, is those of them that have taken back all that its derivations rest on.\n" +
 			"MESSAGES is every claim that makes the statement, echoes included.\n" +
@@ -36,6 +37,8 @@ func newFindingsCommand() *cobra.Command {
 	flags.IntVar(&query.MinCited, "min-cited", 0, "only findings with at least this cited number")
 	flags.IntVar(&query.MinNodes, "min-nodes", 0, "only findings whose counted agents are on at least this many nodes")
 	flags.BoolVar(&query.Open, "open", false, "leave out what is resolved, and make --min-count and --sort go by the open count")
+	flags.BoolVar(&query.Joined, "joined", false, "list one finding for each joined bug and verdict, the oldest, and go by the joined numbers")
+	flags.BoolVar(&query.Links, "links", false, "list the links between subjects too")
 	timeFlag(cmd, "since", &query.Since, "only findings with a standing claim from this moment on")
 	flags.Func("sort", "`count` puts the highest first", func(order string) error {
 		if query.ByCount = order == "count"; !query.ByCount {
@@ -63,7 +66,7 @@ func newFindingsCommand() *cobra.Command {
 				}
 				return
 			}
-			columns.open = query.Open
+			columns.open, columns.byGroup = query.Open, query.Joined
 			findingsTable(page.Findings, columns).Print(s.out)
 			s.noteMore(page.Next)
 		})

@@ -11,7 +11,7 @@ var helpGroups = []struct {
 	title    string
 	commands []string
 }{
-	{"Publish:", []string{"observe", "relay", "derive", "retract", "resolve", "import", "mcp"}},
+	{"Publish:", []string{"observe", "relay", "derive", "retract", "resolve", "same", "import", "mcp"}},
 	{"Read:", []string{"findings", "explain", "show", "claims", "next", "compare", "watch", "status"}},
 	{"Run a lab:", []string{"demo", "cluster", "serve", "found", "enrol", "drain", "retire", "roster", "zones", "upgrade", "agents"}},
 	{"Decide what counts and what is kept:", []string{"revoke", "void", "withhold", "retain"}},

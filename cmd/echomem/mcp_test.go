@@ -147,7 +147,7 @@ func TestMCPStory(t *testing.T) {
 		names = append(names, tool.Name)
 	}
 	slices.Sort(names)
-	if strings.Join(names, " ") != "claims compare derive explain health next observe relay resolve retract search" {
+	if strings.Join(names, " ") != "claims compare derive explain health next observe relay resolve retract same search" {
 		t.Fatalf("tools: %v", names)
 	}
 

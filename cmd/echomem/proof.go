@@ -98,7 +98,9 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON bool) error {
 	terminal.Printf(out, "Sound: count %d, on %s. Open count %d.", report.Count, terminal.Plural(report.Nodes, "node"), report.OpenCount)
 	terminal.Printf(out, "finding  %s", report.Finding)
 	terminal.Printf(out, "subject  %q", report.Subject)
-	if report.Verdict != "" {
+	if report.SameAs != "" {
+		terminal.Printf(out, "same as  %q", report.SameAs)
+	} else if report.Verdict != "" {
 		terminal.Printf(out, "verdict  %q", report.Verdict)
 	} else {
 		terminal.Printf(out, "body     %q", report.Body)

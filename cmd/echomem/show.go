@@ -76,6 +76,7 @@ func (s *session) answerClaim(c client.Claim, full bool) error {
 		}
 		table.Field("missing", c.Missing...)
 		table.Field("subject", c.Subject)
+		table.Field("same as", c.SameAs)
 		table.Field("verdict", c.Verdict)
 		table.Field("finding", c.Finding)
 		s.addCounts(&table, c)
@@ -130,6 +131,7 @@ func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 	}
 	table.Field("count", text)
 	table.Field("resolved", finding.Resolution())
+	table.Field("joined", finding.Joining())
 }
 
 func standsText(c client.Claim) string {

@@ -66,6 +66,8 @@ func verdictCell(f client.Finding) string {
 	switch {
 	case f.Verdict != "":
 		return terminal.Cut(f.Verdict, cellWidth)
+	case f.SameAs != "":
+		return terminal.Cut("same as "+f.SameAs, cellWidth) + marks(mark(f.Holds, "holds"))
 	case f.Withheld:
 		return withheldText
 	}
@@ -91,9 +93,9 @@ func marks(texts ...string) string {
 }
 
 // findingColumns chooses the columns that a table of findings has beyond the usual.
-type findingColumns struct{ wide, open, withdrawn, ids bool }
+type findingColumns struct{ wide, open, withdrawn, joined, byGroup, ids bool }
 
-func (c findingColumns) row(usual, wide []any, open, withdrawn, id any) []any {
+func (c findingColumns) row(usual, wide []any, open, withdrawn, joined, id any) []any {
 	if c.wide {
 		usual = slices.Insert(usual, 3, wide...)
 	}
@@ -102,6 +104,9 @@ func (c findingColumns) row(usual, wide []any, open, withdrawn, id any) []any {
 	}
 	if c.open {
 		usual = slices.Insert(usual, 1, open)
+	}
+	if c.joined {
+		usual = slices.Insert(usual, 1, joined)
 	}
 	if c.ids {
 		usual = append(usual, id)
@@ -127,9 +132,14 @@ func findingsTable(findings []client.Finding, columns findingColumns) *terminal.
 	table := new(terminal.Table)
 	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.ResolvedBy != "" })
 	columns.withdrawn = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Grounds() != "" })
-	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "WITHDRAWN", "FINDING")...)
+	columns.joined = columns.byGroup || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Group != nil })
+	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "WITHDRAWN", "JOINED", "FINDING")...)
 	for _, f := range findings {
-		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, openCell(f), withdrawnCell(f), f.ID)...)
+		open := openCell(f)
+		if columns.byGroup {
+			open = openCell(f.Joined())
+		}
+		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, open, withdrawnCell(f), f.JoinedCount, f.ID)...)
 	}
 	return table
 }
@@ -137,9 +147,11 @@ func findingsTable(findings []client.Finding, columns findingColumns) *terminal.
 func (s *session) printStatement(f client.Finding) {
 	var table terminal.Table
 	table.Field("subject", f.Subject)
+	table.Field("same as", f.SameAs)
 	table.Field("verdict", f.Verdict)
 	table.Field("finding", f.ID)
 	table.Field("resolved", f.Resolution())
+	table.Field("joined", f.Joining())
 	table.Field("body", mark(f.Withheld, withheldText))
 	table.Print(s.out)
 	if f.Verdict == "" {

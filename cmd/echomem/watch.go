@@ -54,6 +54,8 @@ func newWatchCommand() *cobra.Command {
 	flags.StringVar(&f.threshold.Prefix, "prefix", "", "only subjects that start with this")
 	flags.BoolVar(&f.threshold.Changes, "changes", false, "also report each change of count at or above the threshold")
 	flags.BoolVar(&f.threshold.Open, "open", false, "go by the open count, so that a resolve is a fall, and a regression is reported again")
+	flags.BoolVar(&f.threshold.Joined, "joined", false, "go by the joined numbers, and report a joined bug once, by its oldest finding")
+	flags.BoolVar(&f.threshold.Links, "links", false, "report the links between subjects too")
 	flags.Func("from", "`now` skips the findings that stand already", func(text string) error {
 		if f.threshold.FromNow = text == "now"; !f.threshold.FromNow {
 			return errors.New("the one value is now")
@@ -141,9 +143,13 @@ func (s *session) printReport(r notify.Report, t client.Threshold) error {
 	if s.json {
 		return terminal.JSON(s.out, r)
 	}
+	var joined string
+	if t.Joined && r.Group != nil {
+		r.Finding, joined = r.Joined(), fmt.Sprint(r.Group.Findings, " findings joined")
+	}
 	_, err := fmt.Fprintf(s.out, watchRow+"\n", time.Now().UTC().Format(time.TimeOnly), mark(r.Fell, "fell"),
 		t.CountOf(r.Finding), r.Cited, r.Claims, terminal.Line(verdictCell(r.Finding)),
-		terminal.Line(r.Subject+marks(mark(r.ResolvedBy != "", "resolved "+r.Resolution()))))
+		terminal.Line(r.Subject+marks(joined, mark(r.ResolvedBy != "", "resolved "+r.Resolution()))))
 	return err
 }
 

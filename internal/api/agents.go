@@ -53,7 +53,7 @@ func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error
 	list.Agents = mapped(stats, func(a query.AgentStats) client.AgentUsage {
 		enrolled, _ := view.Agent(a.Origin)
 		return client.AgentUsage{
-			Name: a.Origin, Node: enrolled.Node, Revoked: enrolled.Revoked, ReadOnly: enrolled.ReadOnly,
+			Name: a.Origin, Node: enrolled.Node, Revoked: enrolled.Revoked, ReadOnly: enrolled.ReadOnly, Curator: enrolled.Curator,
 			Claims: a.Claims, Bytes: a.Bytes, RecentClaims: a.RecentClaims, RecentBytes: a.RecentBytes,
 		}
 	})

@@ -16,6 +16,7 @@ func claimOf(r *query.Resolved) client.Claim {
 		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
 		Subject: r.Subject, Verdict: r.Verdict, Body: r.Body, Evidence: mapped(r.Evidence, evidenceOf),
 		Drop: r.Drop.Strings(), Run: r.Run, About: idStrings(r.About), Revoked: r.Revoked, Withheld: r.Withheld,
+		SameAs: r.SameAs,
 		Report: r.Report.String(), Key: r.Key.String(), Retracted: r.Retracted, WithdrawnBy: client.Withdrawal(r.WithdrawnBy),
 	}
 	if r.AcceptedAt != 0 {
@@ -58,6 +59,7 @@ func findingOf(f query.Finding) client.Finding {
 		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
 		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Withheld: f.Withheld,
 		OpenCount: f.OpenCount, ResolvedBy: f.ResolvedBy, CitedWithdrawn: f.CitedWithdrawn, CitedUnchecked: f.CitedUnchecked,
+		SameAs: f.SameAs, Holds: f.Holds, JoinedCount: f.Joined().Count, JoinedOpenCount: f.Joined().OpenCount, Group: groupOf(f.Group),
 	}
 	if f.ResolvedBy != "" {
 		shown.ResolvedAt = timeOf(f.ResolvedAt)

@@ -32,6 +32,7 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 	}
 	o.texts("derived_from", c.DerivedFrom)
 	o.text("subject", c.Subject)
+	o.textIfAny("same_as", c.SameAs)
 	o.text("verdict", c.Verdict)
 	o.text("body", c.Body)
 	o = append(o.name("evidence"), '[')

@@ -53,6 +53,7 @@ func (s *server) explain(c *call, found *explain.Explanation) (client.Explanatio
 		SharedEvidence: mapped(found.Shared, sharedOf), Changed: mapped(found.Changed, changedOf),
 		Echoes: found.Finding.Claims - found.Finding.Count,
 		Rivals: mapped(found.Rivals, findingOf), Similar: mapped(found.Similar, findingOf), View: c.view(),
+		Members: mapped(found.Members, findingOf), Links: mapped(found.Links, linkOf), GroupTooLarge: found.TooLarge, Alike: mapped(found.Alike, findingOf),
 	}
 	quoted := 0
 	for i := range found.Testimony {
@@ -84,7 +85,8 @@ func testimonyOf(held *query.Resolved) client.Testimony {
 	return client.Testimony{
 		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Evidence: c.Evidence, Confidence: c.Confidence,
-		Run: c.Run, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
+		SameAs: c.SameAs,
+		Run:    c.Run, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
 	}
 }
 

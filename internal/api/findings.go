@@ -19,6 +19,8 @@ type findingsParams struct {
 	MinNodes int    `query:"min_nodes" minimum:"0"`
 	Since    string `query:"since" doc:"RFC 3339. The lowest last_at."`
 	Open     bool   `query:"open" doc:"min_count and sort go by open_count, and what is resolved and not seen since is left out."`
+	Joined   bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
+	Links    bool   `query:"links" doc:"Give links too."`
 	Sort     string `query:"sort" enum:"count" doc:"Highest count first."`
 	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 	After    string `query:"after" doc:"The next of the page before."`
@@ -27,6 +29,7 @@ type findingsParams struct {
 type findingParams struct {
 	ID        string `path:"id"`
 	Witnesses bool   `query:"witnesses" default:"true" doc:"false gives the numbers alone, which costs little however high the count."`
+	Joined    bool   `query:"joined" doc:"Give the members of its group, and the version that a joined watch would."`
 }
 
 type evidenceParams struct {
@@ -56,7 +59,7 @@ func (p *findingsParams) query() (query.FindingQuery, error) {
 	return query.FindingQuery{
 		Search: strings.TrimSpace(p.Search), Subject: p.Subject, Prefix: p.Prefix, Verdict: p.Verdict,
 		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, Since: since, ByCount: p.Sort == "count",
-		Open: p.Open, Limit: p.Limit, After: p.After,
+		Open: p.Open, Joined: p.Joined, Links: p.Links, Limit: p.Limit, After: p.After,
 	}, cmp.Or(err, refuseBlank("q", p.Search), refuseBlank("subject", p.Subject), refuseBlank("verdict", p.Verdict), refuseBlank("prefix", p.Prefix))
 }
 
@@ -94,10 +97,10 @@ func (s *server) getFinding(c *call, params *findingParams) (client.FindingDetai
 	if err != nil {
 		return client.FindingDetail{}, err
 	}
-	if !params.Witnesses {
-		finding, version, err := s.Queries.FindingNumbers(id)
-		return client.FindingDetail{Finding: findingOf(finding), Version: s.versionOf(version), View: c.view()}, err
+	finding, witnesses, version, err := s.Queries.ReadFinding(id, params.Witnesses, params.Joined)
+	detail := client.FindingDetail{Finding: findingWith(finding, params.Joined), Version: s.versionOf(version), View: c.view()}
+	if params.Witnesses {
+		detail.Witnesses = mapped(witnesses, witnessOf)
 	}
-	finding, witnesses, version, err := s.Queries.VersionedFinding(id)
-	return client.FindingDetail{Finding: findingOf(finding), Witnesses: mapped(witnesses, witnessOf), Version: s.versionOf(version), View: c.view()}, err
+	return detail, err
 }

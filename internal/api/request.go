@@ -22,6 +22,7 @@ type request struct {
 	Report     string            `json:"report"`
 	Key        string            `json:"key"`
 	Subject    *string           `json:"subject"`
+	SameAs     *string           `json:"same_as"`
 	Verdict    *string           `json:"verdict"`
 	Body       *string           `json:"body"`
 	Evidence   []client.Evidence `json:"evidence"`
@@ -63,6 +64,7 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
 	c.Report, c.Key = claim.DigestOf(r.Report), claim.DigestOf(r.Key)
+	c.SameAs = orEmpty(r.SameAs)
 	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
 		return c, err
 	}
@@ -106,6 +108,12 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 		return invalid("finding", "stands in place of a resolve's parent, so give one or the other")
 	case r.Finding != nil && (r.Subject != nil || r.Verdict != nil):
 		return invalid("finding", "stands in place of subject and verdict, so leave them out")
+	case r.SameAs != nil && kind != claim.Observe:
+		return invalid("same_as", "only an observation has one")
+	case r.SameAs != nil && r.Finding != nil:
+		return invalid("same_as", "goes with subject; leave it out to join a link by its finding")
+	case r.SameAs != nil && claim.NormalSubject(*r.SameAs) == "":
+		return invalid("same_as", "is blank")
 	case r.Report != "" && orEmpty(r.Run) == "":
 		return invalid("report", "names a report of an observation's run, so give run too")
 	case r.Key != "" && !kind.States():

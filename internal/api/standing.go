@@ -16,6 +16,8 @@ type standingParams struct {
 	Verdict  string `query:"verdict"`
 	Prefix   string `query:"prefix" doc:"The start of the subject."`
 	Open     bool   `query:"open" doc:"min_count, then at least 1, goes by open_count."`
+	Joined   bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
+	Links    bool   `query:"links" doc:"Give links too."`
 	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
 	After    string `query:"after" doc:"The next of the page before."`
 }
@@ -25,6 +27,7 @@ func (s *server) listStanding(c *call, params *standingParams) (page client.Stan
 		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, Open: params.Open},
 		Verdict:   params.Verdict, Prefix: params.Prefix, Limit: params.Limit, After: params.After,
 	}
+	q.Joined, q.Links = params.Joined, params.Links
 	if q.Open {
 		q.MinCount = max(q.MinCount, 1)
 	}
@@ -37,6 +40,6 @@ func (s *server) listStanding(c *call, params *standingParams) (page client.Stan
 	q.AskPeer = func(ids []claim.ID) ([]bool, error) { return s.Mesh.AcceptedBy(c, q.At, ids) }
 	stood, next, err := s.Queries.Stood(c, q)
 	return client.StandingPage{Next: next, Findings: mapped(stood, func(f query.Stood) client.PastFinding {
-		return client.PastFinding{Finding: findingOf(f.Finding), Version: s.versionOf(f.Version)}
+		return client.PastFinding{Finding: findingWith(f.Finding, q.Joined), Version: s.versionOf(f.Version)}
 	})}, err
 }

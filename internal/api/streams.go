@@ -46,6 +46,9 @@ type watchParams struct {
 	From        string `query:"from" enum:"now" doc:"Skip the findings that stand at the threshold already."`
 	Open        bool   `query:"open" doc:"min_count, then at least 1, and changes go by open_count."`
 	Changes     bool   `query:"changes" doc:"Also send each change of count at or above the threshold."`
+	Joined      bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
+	Links       bool   `query:"links" doc:"Give links too."`
+	Regroups    bool   `query:"regroups" doc:"With joined: also send each change in the members of a group that stands."`
 	LastEventID string `header:"Last-Event-ID" doc:"Resume after this event."`
 }
 
@@ -86,9 +89,13 @@ func (s *server) watch(c *call, params *watchParams) error {
 	q := watch.Query{
 		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes},
 		Verdict:   params.Verdict, Prefix: params.Prefix, FromNow: params.From == "now", Changes: params.Changes,
+		Links: params.Links, Regroups: params.Regroups,
 	}
 	if q.Threshold == (query.Threshold{}) {
 		return invalid("min_count", "is required, unless min_cited or min_nodes is given")
+	}
+	if q.Joined = params.Joined; q.Regroups && !q.Joined {
+		return invalid("regroups", "needs joined=true")
 	}
 	if params.Open { // so that a resolve is a fall whatever the threshold
 		q.Open, q.MinCount = true, max(q.MinCount, 1)

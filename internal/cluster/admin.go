@@ -113,6 +113,11 @@ func (a *Admin) EnrolPublisher(ctx context.Context, name, nodeName, dir string, 
 	return a.enrolAgent(ctx, a.authority.EnrolAgent, name, nodeName, dir, replace)
 }
 
+// EnrolCurator is EnrolPublisher for an agent whose word alone joins two subjects.
+func (a *Admin) EnrolCurator(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
+	return a.enrolAgent(ctx, a.authority.EnrolCurator, name, nodeName, dir, replace)
+}
+
 // enrolAgent gives the agent the rights that it had if sign is nil.
 func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*identity.AgentKey, error), name, nodeName, dir string, replace bool) (Change, error) {
 	registry, err := a.recordsToEnrol(ctx, replace)
@@ -137,6 +142,9 @@ func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*i
 	if err != nil {
 		return Change{}, err
 	}
+	if key.Curator() && view.Level() < identity.CuratorLevel {
+		return Change{}, fmt.Errorf("--curator needs feature level %d, and the lab is at %d; see `echomem upgrade status`", identity.CuratorLevel, view.Level())
+	}
 	path := filepath.Join(dir, name+identity.KeySuffix)
 	if old, err := identity.ReadAgentKey(path); err != nil || old.Name() != name {
 		if err := checkAbsent(path); err != nil {
@@ -150,7 +158,7 @@ func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*i
 	if err != nil {
 		return Change{}, fmt.Errorf("%s will take effect once it is on %s, but the node did not take its enrolment: %w", path, nodeName, err)
 	}
-	change.Agent, change.KeyFile = &Agent{Name: name, Token: key.Token, ReadOnly: key.ReadOnly()}, path
+	change.Agent, change.KeyFile = &Agent{Name: name, Token: key.Token, ReadOnly: key.ReadOnly(), Curator: key.Curator()}, path
 	return change, nil
 }
 

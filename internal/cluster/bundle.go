@@ -99,10 +99,12 @@ func endingToken(bundles []bundle, nodeName, agentName string) (records [][]byte
 	return records
 }
 
-// enrolAsBefore enrols an agent, which stays read-only if it was.
+// enrolAsBefore enrols an agent, which stays read-only, or a curator, if it was.
 func enrolAsBefore(authority *identity.Authority, lab *identity.View, name, nodeName string) (*identity.AgentKey, error) {
 	if before, _ := lab.Agent(name); before.ReadOnly {
 		return authority.EnrolReader(name, nodeName)
+	} else if before.Curator && !before.Revoked {
+		return authority.EnrolCurator(name, nodeName)
 	}
 	return authority.EnrolAgent(name, nodeName)
 }

@@ -48,6 +48,7 @@ type Agent struct {
 	Name     string `json:"name"`
 	Token    string `json:"token"`
 	ReadOnly bool   `json:"read_only,omitzero"`
+	Curator  bool   `json:"curator,omitzero"`
 }
 
 // Load reads the cluster in dir. Without one, the error matches fs.ErrNotExist.

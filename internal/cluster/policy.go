@@ -95,7 +95,7 @@ func (a *Admin) Withhold(ctx context.Context, id string) (Change, error) {
 	}
 	var finding claim.FindingID
 	switch {
-	case c.Verdict != "" || c.Kind == client.Retract || c.Kind == client.Resolve:
+	case c.Verdict != "" || c.SameAs != "" || c.Kind == client.Retract || c.Kind == client.Resolve:
 	case c.Finding != "":
 		if finding, err = claim.ParseFindingID(c.Finding); err != nil {
 			return Change{}, err

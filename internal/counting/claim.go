@@ -39,6 +39,8 @@ type Claim struct {
 	Target           uint32 // of a Retraction: the enrolment that signed its parent
 	Role             Role
 	Timed            bool // of a Retraction: it goes by its own time, and not by its id
+	// Member tells apart the findings of a group that are reckoned as one.
+	Member uint8
 }
 
 // States reports whether the claim is an observation or a derivation.

@@ -24,7 +24,10 @@ type keys struct {
 	spent []*key // since the last withdrawRepeats
 }
 
-type ownKey struct{ origin, number uint32 }
+type ownKey struct {
+	origin, number uint32
+	member         uint8
+}
 
 // key is the claims of one origin that have one name.
 type key struct {
@@ -35,7 +38,7 @@ type key struct {
 
 // keyOf returns a key of a claim's origin.
 func (r *Reckoning) keyOf(i int32, number uint32) *key {
-	own := ownKey{r.census.Origin(r.claims[i].Enrolment), number}
+	own := ownKey{r.census.Origin(r.claims[i].Enrolment), number, r.claims[i].Member}
 	if r.byKey == nil {
 		r.byKey = map[ownKey]*key{}
 	}

@@ -57,7 +57,7 @@ func (s *Reasons) Of(seq uint64) (redates bool) {
 func (s *Reasons) of(i int32) {
 	r := s.r
 	c, state := &r.claims[i], &r.states[i]
-	if k := r.byKey[ownKey{r.census.Origin(c.Enrolment), c.Key}]; k != nil {
+	if k := r.byKey[ownKey{r.census.Origin(c.Enrolment), c.Key, c.Member}]; k != nil {
 		s.name(k.spentBy)
 	}
 	if !r.isOwn(i) || state.fate == Revoked || state.withdrawn == Voided {

@@ -44,6 +44,8 @@ type Reckoning struct {
 	named    map[uint64]int32 // by its parent's seq, the latest Timed retraction that may not be later than that
 	resolves []int32          // those that are not withdrawn
 	numbers  Numbers
+	// memberBars is nil unless several findings are reckoned as one.
+	memberBars map[originInMember]*bars
 
 	history []change // the first is the start
 	settled uint64   // nothing has changed from this seq on
@@ -70,7 +72,7 @@ type origin struct {
 	standing, open int
 	claims         int32 // a list of those that are not revoked, voided or retracted, the last accepted first
 	witness        int32 // its standing claim of the lowest id
-	byID, timed    int32 // its latest retraction of each sort
+	bars                 // in Member 0
 	trace          Trace // of all its conclusions
 }
 
@@ -175,7 +177,7 @@ func (r *Reckoning) originOf(i int32) *origin {
 	n := r.census.Origin(r.claims[i].Enrolment)
 	o := r.origins[n]
 	if o == nil {
-		o = &origin{claims: None, witness: None, byID: None, timed: None}
+		o = &origin{claims: None, witness: None, bars: bars{None, None}}
 		r.origins[n] = o
 	}
 	return o
@@ -294,7 +296,7 @@ func (r *Reckoning) Settled() uint64 { return r.settled }
 
 // Bytes returns about how much memory the reckoning takes.
 func (r *Reckoning) Bytes() int {
-	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 48*len(r.byNumber) + 64*len(r.byKey)
+	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 48*len(r.byNumber) + 64*len(r.byKey) + 48*len(r.memberBars)
 }
 
 // Before returns the numbers as they were among the claims below a seq, which is at least Start.

@@ -7,9 +7,9 @@ import "cmp"
 // retract takes in a Retraction that the census honours.
 func (r *Reckoning) retract(retraction int32) {
 	c, o := &r.claims[retraction], r.originOf(retraction)
-	latest := &o.byID
+	latest := &r.barsOf(retraction).byID
 	if c.Timed {
-		latest = &o.timed
+		latest = &r.barsOf(retraction).timed
 	}
 	isLatest, namesParent := r.isLater(retraction, *latest), c.Timed && c.OwnTime < c.Clock
 	if isLatest {
@@ -40,7 +40,7 @@ func (r *Reckoning) isLater(i, j int32) bool {
 // covers reports whether a retraction, or None, is later than one of its origin's statements.
 func (r *Reckoning) covers(retraction, i int32) bool {
 	switch {
-	case retraction == None:
+	case retraction == None || r.claims[retraction].Member != r.claims[i].Member:
 		return false
 	case r.claims[retraction].Timed:
 		return r.claims[i].Precedes(r.claims[retraction].OwnTime, r.facts.OwnTime)
@@ -50,8 +50,8 @@ func (r *Reckoning) covers(retraction, i int32) bool {
 
 // retractionOf returns a retraction that withdraws a statement, or None.
 func (r *Reckoning) retractionOf(i int32) int32 {
-	o := r.originOf(i)
-	for _, retraction := range [...]int32{o.timed, o.byID} {
+	latest := r.barsOf(i)
+	for _, retraction := range [...]int32{latest.timed, latest.byID} {
 		if r.covers(retraction, i) {
 			return retraction
 		}

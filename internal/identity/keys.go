@@ -41,6 +41,9 @@ type AgentKey struct {
 	inheritsReadOnly bool
 }
 
+// Curator reports whether a link holds on the agent's word alone.
+func (k *AgentKey) Curator() bool { return k.enrolment.Curator }
+
 // ReadOnly reports whether the agent may only read.
 func (k *AgentKey) ReadOnly() bool { return k.enrolment.ReadOnly || k.inheritsReadOnly }
 

@@ -111,6 +111,8 @@ type statement struct {
 	Zone string `cbor:"27,keyasint,omitempty"`
 	// Ephemeral marks the enrolment of a node that may vanish.
 	Ephemeral bool `cbor:"28,keyasint,omitempty"`
+	// Curator marks the enrolment of an agent whose word alone joins two subjects.
+	Curator bool `cbor:"30,keyasint,omitempty"`
 }
 
 // follows returns how much an enrolment's signer knew of the revocations of one kind.
@@ -269,6 +271,7 @@ func (s statement) validate() error {
 	case agentEnrolment:
 		allowed.Name, allowed.Key, allowed.Node, allowed.ReadOnly = s.Name, s.Key, s.Node, s.ReadOnly
 		allowed.Follows, allowed.NodeFollows, allowed.Founder = s.Follows, s.NodeFollows, s.Founder
+		allowed.Curator = s.Curator
 		err = errors.Join(CheckName(s.Name), CheckName(s.Node))
 	case nodeRevocation, agentRevocation, retirement:
 		allowed.Name = s.Name

@@ -41,6 +41,7 @@ type Agent struct {
 	Node     string
 	Revoked  bool
 	ReadOnly bool
+	Curator  bool
 }
 
 // Signer is what a store needs to know about one agent enrolment.
@@ -55,6 +56,8 @@ type Signer struct {
 	RevokedAt uint64
 	// Voids are the origin's, by ascending position.
 	Voids []Void
+	// Curator is set if a link holds on this enrolment's word alone.
+	Curator bool
 }
 
 // View is the lab as one set of records describes it. It never changes, and
@@ -138,7 +141,7 @@ func (v *View) node(enrolment *record) Node {
 
 func (v *View) agent(enrolment *record) Agent {
 	revoked, readOnly := v.rights(enrolment)
-	return Agent{Name: enrolment.Name, Node: enrolment.Node, Revoked: revoked, ReadOnly: readOnly}
+	return Agent{Name: enrolment.Name, Node: enrolment.Node, Revoked: revoked, ReadOnly: readOnly, Curator: enrolment.Curator}
 }
 
 // Stale is closed once the registry has a newer view.
@@ -218,7 +221,7 @@ func (v *View) Signer(id claim.EnrolmentID) (Signer, bool) {
 func (v *View) addSigners(signers map[claim.EnrolmentID]Signer, records []*record) map[claim.EnrolmentID]Signer {
 	for _, r := range records {
 		if r.Kind == agentEnrolment {
-			signers[r.id] = Signer{Origin: r.Name, Node: r.Node, Key: r.verifier, RevokedAt: v.revokedAt(r), Voids: v.voids[r.Name]}
+			signers[r.id] = Signer{Origin: r.Name, Node: r.Node, Key: r.verifier, RevokedAt: v.revokedAt(r), Voids: v.voids[r.Name], Curator: r.Curator}
 		}
 	}
 	return signers

@@ -21,6 +21,7 @@ const Caveat = "It cannot prove that no retraction exists: a retraction, void, r
 type Report struct {
 	Finding   string           `json:"finding"`
 	Subject   string           `json:"subject"`
+	SameAs    string           `json:"same_as,omitempty"`
 	Verdict   string           `json:"verdict"`
 	Body      string           `json:"body"`
 	Count     int              `json:"count"`
@@ -68,7 +69,7 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 			return fmt.Errorf("finding %s: %w", p.Finding, err)
 		}
 		report = Report{
-			Finding: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
+			Finding: f.ID.String(), Subject: f.Subject, SameAs: f.SameAs, Verdict: f.Verdict, Body: f.Body,
 			Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, Witnesses: []client.Witness{},
 			Blocks: len(p.Blocks), Records: len(p.Records), Authority: hex.EncodeToString(authority[:]), Caveat: Caveat,
 		}

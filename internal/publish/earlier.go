@@ -26,14 +26,14 @@ func (s *sealer) noteStatement(o *Outcome) {
 }
 
 // statement is Store.Statement, with the batch's earlier items.
-func (s *sealer) statement(id claim.FindingID) (subject, verdict, body string, err error) {
-	subject, verdict, body, err = s.Queries.Statement(id)
+func (s *sealer) statement(id claim.FindingID) (claim.Claim, error) {
+	text, err := s.Queries.Statement(id)
 	earlier := s.stated[id]
 	if earlier == nil || !errors.Is(err, query.ErrNotFound) {
-		return subject, verdict, body, err
+		return text, err
 	}
 	c, _, err := claim.Decode(earlier.block.Payload)
-	return c.Subject, c.Verdict, c.Body, err
+	return c, err
 }
 
 // postpone reports whether a draft that was refused is to be sealed again later. It stays refused until then.

@@ -201,7 +201,7 @@ func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 // formerFinding returns the finding that the store holds for a statement under its subject's former spelling, or nil.
 func (s *sealer) formerFinding(c *claim.Claim) (*claim.FindingID, error) {
 	former := claim.FormerSpelling(c.Subject)
-	if former == "" {
+	if former == "" || c.SameAs != "" {
 		return nil, nil
 	}
 	id := claim.FindingOf(former, claim.NormalVerdict(c.Verdict), c.Body)
@@ -212,18 +212,21 @@ func (s *sealer) formerFinding(c *claim.Claim) (*claim.FindingID, error) {
 }
 
 // join makes c state a finding, in that finding's own spelling.
-func (s *sealer) join(c *claim.Claim, id claim.FindingID) (err error) {
-	var body string
-	c.Subject, c.Verdict, body, err = s.statement(id)
+func (s *sealer) join(c *claim.Claim, id claim.FindingID) error {
+	text, err := s.statement(id)
+	c.Subject, c.SameAs = text.Pair()
+	c.Verdict = text.Verdict
 	switch {
 	case errors.Is(err, query.ErrNotFound):
 		return ErrNoSuchFinding
-	case err != nil || c.Verdict != "":
+	case c.SameAs != "" && c.Kind != claim.Observe:
+		return invalid("finding", "is a link, which only an observation can state")
+	case err != nil || c.Verdict != "" || c.SameAs != "":
 		return err
-	case c.Body != "" && c.Body != body:
+	case c.Body != "" && c.Body != text.Body:
 		return invalid("body", "must be left out: that finding has no verdict, so its body is its statement")
 	}
-	c.Body = body
+	c.Body = text.Body
 	return nil
 }
 
@@ -258,6 +261,9 @@ func (s *sealer) checkCitations(c *claim.Claim) error {
 func statedFinding(c claim.Claim, asSpelt bool) claim.FindingID {
 	if !asSpelt {
 		c.Subject, c.Verdict = claim.NormalSubject(c.Subject), claim.NormalVerdict(c.Verdict)
+	}
+	if !asSpelt && c.SameAs != "" {
+		c.SameAs = claim.NormalSubject(c.SameAs)
 	}
 	return c.Finding()
 }
@@ -302,7 +308,7 @@ func (s *sealer) holdsToken(text string) bool {
 // checkSecrets keeps a token from being sent to every machine, for good.
 func (s *sealer) checkSecrets(c *claim.Claim) error {
 	const cause = "holds the token of one of this node's agents or of its operator, which every node would then show; take it out"
-	for _, text := range [][2]string{{"subject", c.Subject}, {"verdict", c.Verdict}, {"body", c.Body}, {"run", c.Run}} {
+	for _, text := range [][2]string{{"subject", c.Subject}, {"verdict", c.Verdict}, {"body", c.Body}, {"run", c.Run}, {"same_as", c.SameAs}} {
 		if s.holdsToken(text[1]) {
 			return invalid(text[0], cause)
 		}

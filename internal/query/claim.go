@@ -46,6 +46,7 @@ type Resolved struct {
 
 	Subject, Verdict, Body, Run string
 	Report, Key                 claim.Digest
+	SameAs                      string
 	BuiltAt                     uint64
 	Evidence                    []claim.Evidence
 	Confidence                  *uint16
@@ -119,6 +120,7 @@ func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
 	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
 	r.Report, r.Key, r.BuiltAt = source.Report, source.Key, source.BuiltAt
+	r.SameAs = source.SameAs
 	if !h.BodyDropped {
 		r.Body = source.Body
 	}
@@ -157,7 +159,8 @@ func (v *View) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	}
 	if !row.States() {
 		h, err = v.speakerOf(row.Finding)
-		r.Subject, r.Verdict = strings.Clone(h.Subject), strings.Clone(h.Verdict) // or they would keep that block alive
+		subject, sameAs := h.Pair()
+		r.Subject, r.SameAs, r.Verdict = strings.Clone(subject), strings.Clone(sameAs), strings.Clone(h.Verdict) // or they would keep that block alive
 	}
 	r.Finding = h.Finding()
 	if err != nil {

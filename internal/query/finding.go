@@ -36,24 +36,37 @@ type Finding struct {
 	// CitedUnchecked says that there were too many of those to read. Neither is in a watch's event, or in an explanation's other findings.
 	CitedWithdrawn int
 	CitedUnchecked bool
+
+	// SameAs is the greater subject of a link, which has no verdict or body, and Holds says that it joins the two.
+	SameAs string
+	Holds  bool
+	// Group is nil unless the finding is joined with another. JoinAt fills in both that and Holds.
+	Group *Group
 }
 
-func (f Finding) Size() int { return len(f.Subject) + len(f.Body) }
+func (f Finding) Size() int { return len(f.Subject) + len(f.SameAs) + len(f.Body) }
 
 // Threshold is the least numbers that a finding must have.
 type Threshold struct {
 	MinCount, MinCited, MinNodes int
 	Open                         bool // MinCount is of OpenCount, and a resolved finding must have one
+	Joined                       bool // all are of the finding's group
 }
 
 // Meets reports whether a finding has a threshold's numbers.
 func (f *Finding) Meets(t Threshold) bool {
+	if t.Joined {
+		f = f.Joined()
+	}
 	closed := t.Open && f.ResolvedBy != "" && f.OpenCount == 0
 	return t.CountOf(f) >= t.MinCount && f.Cited >= t.MinCited && f.Nodes >= t.MinNodes && !closed
 }
 
 // CountOf returns the count that the threshold goes by.
 func (t Threshold) CountOf(f *Finding) int {
+	if t.Joined {
+		f = f.Joined()
+	}
 	if t.Open {
 		return f.OpenCount
 	}
@@ -211,7 +224,9 @@ func (v *View) Describe(f *Finding, finding uint64) error {
 	if err != nil {
 		return err
 	}
-	if f.ID, f.Subject, f.Verdict = first.Finding(), strings.Clone(first.Subject), strings.Clone(first.Verdict); f.Verdict != "" {
+	subject, sameAs := first.Pair()
+	f.ID, f.Subject, f.SameAs, f.Verdict = first.Finding(), strings.Clone(subject), strings.Clone(sameAs), strings.Clone(first.Verdict)
+	if f.Verdict != "" || f.SameAs != "" {
 		return nil
 	}
 	hidden, err := v.hidden()
@@ -247,6 +262,9 @@ func (v *View) WholeFinding(s *Stage) (Finding, error) {
 	if err == nil {
 		err = v.checkGroundsAt(&f, s)
 	}
+	if err == nil {
+		err = v.JoinAt(&f, s.End, v.Census)
+	}
 	return f, err
 }
 
@@ -258,22 +276,13 @@ type Witness struct {
 
 // Finding returns a finding and a standing claim of each origin in its count, or ErrNotFound.
 func (q *Queries) Finding(id claim.FindingID) (Finding, []Witness, error) {
-	f, witnesses, _, err := q.VersionedFinding(id)
+	f, witnesses, _, err := q.ReadFinding(id, true, false)
 	return f, witnesses, err
 }
 
-// VersionedFinding is Finding, with the version of the same moment.
-func (q *Queries) VersionedFinding(id claim.FindingID) (Finding, []Witness, Version, error) {
-	return q.readFinding(id, true)
-}
-
-// FindingNumbers is VersionedFinding without the witnesses and the version's ByNode, whose cost grows with the count.
-func (q *Queries) FindingNumbers(id claim.FindingID) (Finding, Version, error) {
-	f, _, version, err := q.readFinding(id, false)
-	return f, version, err
-}
-
-func (q *Queries) readFinding(id claim.FindingID, withWitnesses bool) (f Finding, witnesses []Witness, version Version, err error) {
+// ReadFinding is Finding, with the version of the same moment. It may leave out the witnesses and the version's
+// ByNode, whose cost grows with the count. If joined, the version is that of its joined numbers.
+func (q *Queries) ReadFinding(id claim.FindingID, withWitnesses, joined bool) (f Finding, witnesses []Witness, version Version, err error) {
 	err = q.Read(context.Background(), func(v *View) error {
 		s, err := v.Find(&id)
 		if err == nil {
@@ -282,7 +291,9 @@ func (q *Queries) readFinding(id claim.FindingID, withWitnesses bool) (f Finding
 		if err == nil && withWitnesses {
 			witnesses, err = v.witnessesOf(&s)
 		}
-		if err == nil {
+		if err == nil && joined {
+			version, err = v.Joining().Version(s.Number)
+		} else if err == nil {
 			version, err = v.version(&s, v.Census, withWitnesses)
 		}
 		return err

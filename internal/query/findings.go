@@ -18,8 +18,11 @@ type FindingQuery struct {
 	Since                        uint64 // the least LastAt
 	ByCount                      bool
 	Open                         bool // MinCount and ByCount go by OpenCount, and a finding whose resolve leaves none is left out
-	Limit                        int
-	After                        string
+	// Joined makes every number that of a finding's group, and leaves only the oldest of a group's findings that match.
+	Joined bool
+	Links  bool // links are listed too
+	Limit  int
+	After  string
 }
 
 // Findings returns a page of findings and the cursor of the next, or "". Unless
@@ -30,13 +33,16 @@ func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []
 		if findings, next, err = v.findings(query); err != nil {
 			return err
 		}
+		if err := v.JoinAll(findings); err != nil {
+			return err
+		}
 		return v.checkGrounds(findings)
 	})
 	return findings, next, err
 }
 
 func (v *View) findings(q FindingQuery) (findings []Finding, next string, err error) {
-	s := selection{v, NewWording(q.Subject, q.Prefix, q.Verdict), Threshold{q.MinCount, q.MinCited, q.MinNodes, q.Open}, search.Parse(q.Search), q.Since, pageLimit(q.Limit)}
+	s := selection{v, NewWording(q.Subject, q.Prefix, q.Verdict, q.Links), Threshold{q.MinCount, q.MinCited, q.MinNodes, q.Open, q.Joined}, search.Parse(q.Search), q.Since, pageLimit(q.Limit)}
 	if s.search.Named, err = v.named(s.search.ID); err != nil {
 		return nil, "", err
 	}
@@ -68,18 +74,22 @@ const mostNarrow = 1 << 16
 
 // source returns the narrowest list that holds every match.
 func (s *selection) source() (tally.Falling, error) {
-	if s.hasSubject {
+	if s.hasSubject && s.Links {
+		return s.withLinksOf(s.subject)
+	} else if s.hasSubject {
 		return s.withSubject(tally.Filed(s.subject)), nil
 	}
 	lists, dear := s.lists(), 0
 	if s.search.Wanted() {
 		dear = 1
 	}
-	for _, gather := range []func() ([]uint64, bool, error){s.prefixed, s.touchedSince} {
+	for i, gather := range []func() ([]uint64, bool, error){s.prefixed, s.touchedSince} {
 		if findings, all, err := gather(); err != nil {
 			return nil, err
-		} else if all {
+		} else if all && i == 0 {
 			lists = slices.Insert(lists, dear, FallingOf(findings))
+		} else if all { // another of its group may be the one that was touched
+			lists = slices.Insert(lists, dear, s.OrLinked(s.Threshold, FallingOf(findings)))
 		}
 	}
 	if len(lists) == 0 {
@@ -99,7 +109,7 @@ func (s *selection) lists() (lists []tally.Falling) {
 		lists = append(lists, s.searched(&s.search))
 	}
 	if tally.Level(max(s.Witnesses(), s.MinCited)) > 0 {
-		lists = append(lists, s.Index.Reaching(s.Witnesses(), s.MinCited))
+		lists = append(lists, s.OrLinked(s.Threshold, s.Index.Reaching(s.Witnesses(), s.MinCited)))
 	}
 	if s.HasVerdict {
 		lists = append(lists, s.Index.WithVerdict(s.Verdict))
@@ -153,6 +163,14 @@ func (s *selection) pick(finding uint64) (f Finding, ok bool, err error) {
 
 // measure returns a finding's numbers, if those match.
 func (s *selection) measure(finding uint64) (f Finding, ok bool, err error) {
+	if s.Joined {
+		if linked, err := s.Linked(finding); err != nil {
+			return f, false, err
+		} else if linked {
+			f, ok, err = s.Joining().Leading(finding, s.wants, true)
+			return f, ok && f.Meets(s.Threshold) && f.Joined().LastAt >= s.since, err
+		}
+	}
 	at, err := s.Latest(finding)
 	if err != nil || at.Dead || !s.Within(&at.Sum) || at.Last.At < s.since {
 		return f, false, err
@@ -164,5 +182,9 @@ func (s *selection) measure(finding uint64) (f Finding, ok bool, err error) {
 // worded fills in a finding's statement, and reports whether that matches.
 func (s *selection) worded(f *Finding, finding uint64) (bool, error) {
 	err := s.Describe(f, finding)
-	return s.Matches(f) && s.search.Matches(f.Subject, f.Verdict, finding), err
+	return s.wants(f, finding), err
+}
+
+func (s *selection) wants(f *Finding, finding uint64) bool {
+	return s.Matches(f) && s.search.Matches(f.Subject, f.Verdict, finding)
 }

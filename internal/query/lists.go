@@ -34,7 +34,10 @@ func bySeq(f tally.Falling) list { return keyedBySeq(math.MaxUint64, f) }
 // FallingOf lists some findings, which it sorts.
 func FallingOf(findings []uint64) tally.Falling {
 	slices.Sort(findings)
-	findings = slices.Compact(findings)
+	return fallingOfSorted(slices.Compact(findings))
+}
+
+func fallingOfSorted(findings []uint64) tally.Falling {
 	return func(from uint64, fn func(uint64) bool) error {
 		end := sort.Search(len(findings), func(i int) bool { return findings[i] > from })
 		for _, finding := range slices.Backward(findings[:end]) {

@@ -255,19 +255,17 @@ func (q *Queries) HasFinding(id claim.FindingID) (bool, error) {
 	})
 }
 
-// Statement returns the text that a claim must have to join a finding, as it is
+// Statement returns a claim with the text that another must have to join a finding, as it is
 // spelt there and even if it is withheld, or ErrNotFound.
-func (q *Queries) Statement(id claim.FindingID) (subject, verdict, body string, err error) {
+func (q *Queries) Statement(id claim.FindingID) (text claim.Claim, err error) {
 	err = q.Read(context.Background(), func(v *View) error {
 		finding, found, err := v.Index.Find(&id)
 		if !found || err != nil {
 			return cmp.Or(err, ErrNotFound)
 		}
 		first, err := v.speakerOf(finding)
-		if subject, verdict = first.Subject, first.Verdict; verdict == "" {
-			body = first.Body
-		}
+		text = first.Claim
 		return err
 	})
-	return subject, verdict, body, err
+	return text, err
 }

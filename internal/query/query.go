@@ -55,6 +55,8 @@ type Queries struct {
 	chains      chains
 	withholding withholding
 	touched     touched
+	groups      groups
+	linked      linkedFindings
 }
 
 // New returns the queries of a store. They keep caches, so a node makes one.
@@ -84,6 +86,9 @@ type View struct {
 	// private is the last dossier that was not worth keeping for others.
 	private   *Dossier
 	privateOf uint64
+
+	joinings []*Joining // the last few that were asked for
+	parts    map[statementIn][]part
 }
 
 func (q *Queries) ViewOf(ctx context.Context, p tally.Pinned) *View {

@@ -110,7 +110,7 @@ func (r *ranking) band(high int) (low int, candidates tally.Falling) {
 	if low < 2 && r.search.Wanted() {
 		return low, r.searched(&r.search)
 	}
-	return low, r.Index.Reaching(max(low, r.Witnesses()), r.MinCited)
+	return low, r.OrLinked(r.Threshold, r.Index.Reaching(max(low, r.Witnesses()), r.MinCited))
 }
 
 // listBand lists some of the counts from the present one down to another, and moves on past those.
@@ -224,6 +224,10 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 	}
 	if err != nil {
 		return 0, err
+	}
+	if r.Joined {
+		then, _, err := r.JoiningAt(r.at.Claims, r.Heeding(r.records)).Finding(finding)
+		return r.CountOf(&then), err
 	}
 	then, err := r.Numbers(&s, r.Heeding(r.records), false)
 	return r.CountOf(&then), err

@@ -16,6 +16,7 @@ import (
 type StoodQuery struct {
 	Threshold
 	Verdict, Prefix string
+	Links           bool
 	At              time.Time
 	Limit           int
 	After           string
@@ -45,7 +46,7 @@ type earlier struct {
 // accepted by a time, and the cursor of the next page, or "". Where it is not known which those were, a claim
 // counts only if a peer had it then. No date decides, since a claim may be backdated.
 func (q *Queries) Stood(ctx context.Context, query StoodQuery) (found []Stood, next string, err error) {
-	words := NewWording("", query.Prefix, query.Verdict)
+	words := NewWording("", query.Prefix, query.Verdict, query.Links)
 	err = q.Read(ctx, func(v *View) error {
 		from, to := q.Arrivals.Around(query.At)
 		earliest, errEarliest := v.earlierAt(from)
@@ -111,6 +112,11 @@ func (v *View) stoodAt(then earlier, finding uint64, t Threshold, words *Wording
 	if finding >= then.claims {
 		return f, false, nil
 	}
+	if linked, err := v.Linked(finding); err != nil {
+		return f, false, err
+	} else if linked && t.Joined {
+		return stoodJoined(v.JoiningAt(then.claims, then.census), finding, t, words)
+	}
 	s, err := v.StageBefore(finding, then.claims)
 	if err != nil || s.Dead || !t.Within(&s.Sum) {
 		return f, false, err
@@ -122,6 +128,16 @@ func (v *View) stoodAt(then earlier, finding uint64, t Threshold, words *Wording
 		return f, false, err
 	}
 	f.Version, err = v.VersionAt(&s, then.census)
+	err = cmp.Or(err, v.JoinAt(&f.Finding, then.claims, then.census))
+	return f, err == nil, err
+}
+
+func stoodJoined(then *Joining, finding uint64, t Threshold, words *Wording) (f Stood, ok bool, err error) {
+	f.Finding, ok, err = then.Leading(finding, func(f *Finding, _ uint64) bool { return words.Matches(f) }, true)
+	if !ok || !f.Meets(t) {
+		return f, false, err
+	}
+	f.Version, err = then.Version(finding)
 	return f, err == nil, err
 }
 
@@ -129,7 +145,7 @@ func (v *View) stoodAt(then earlier, finding uint64, t Threshold, words *Wording
 // They are its witnesses, or else all of its claims, where a citation or a resolve bears on the threshold.
 func (v *View) listUnsure(f *Stood, then earlier, finding uint64, t Threshold) (ok bool, err error) {
 	s, err := v.StageBefore(finding, then.claims)
-	if err != nil {
+	if err != nil || t.Joined && f.Group != nil { // its links and the rest of its group would have to be vouched for too
 		return false, err
 	}
 	var seqs []uint64

@@ -78,7 +78,7 @@ func (v *View) trace(id *claim.ID, to hidden) (held bool, err error) {
 	}
 	source, err := v.Load(row.Seq)
 	to.sources[source.ID], to.seqs[row.Seq] = true, true
-	if row.States() && source.Verdict == "" {
+	if row.States() && source.Verdict == "" && source.SameAs == "" {
 		to.findings[source.Finding()] = true
 	}
 	return true, err

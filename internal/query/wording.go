@@ -16,13 +16,14 @@ type Wording struct {
 	hasSubject           bool
 	HasVerdict           bool
 	typed, spelt, prefix string // the prefix as typed, in today's spelling, and as filed
+	Links                bool   // links match too
 }
 
-func NewWording(subject, prefix, verdict string) Wording {
+func NewWording(subject, prefix, verdict string, links bool) Wording {
 	w := Wording{
 		subject: claim.NormalSubject(subject), hasSubject: subject != "",
 		Verdict: claim.NormalVerdict(verdict), HasVerdict: verdict != "",
-		typed: strings.TrimLeftFunc(prefix, unicode.IsSpace),
+		typed: strings.TrimLeftFunc(prefix, unicode.IsSpace), Links: links,
 	}
 	if w.typed != "" { // a letter after it keeps its trailing spaces
 		w.spelt = strings.TrimSuffix(claim.NormalSubject(prefix+"x"), "x")
@@ -32,21 +33,25 @@ func NewWording(subject, prefix, verdict string) Wording {
 }
 
 func (w *Wording) Matches(f *Finding) bool {
-	return (!w.hasSubject || f.Subject == w.subject || claim.NormalSubject(f.Subject) == w.subject) &&
+	return (w.Links || f.SameAs == "") && (!w.hasSubject || f.Subject == w.subject || f.SameAs != "" && f.SameAs == w.subject || claim.NormalSubject(f.Subject) == w.subject) &&
 		(!w.HasVerdict || f.Verdict == w.Verdict || claim.NormalVerdict(f.Verdict) == w.Verdict) &&
 		(strings.HasPrefix(f.Subject, w.typed) || w.starts(claim.NormalSubject(f.Subject)))
 }
 
 // Spelling is a finding's subject and verdict, as they were signed and in today's spelling.
-type Spelling struct{ signedSubject, subject, signedVerdict, verdict string }
+type Spelling struct {
+	signedSubject, subject, signedVerdict, verdict string
+	link                                           bool
+}
 
 func SpellingOf(f *Finding) *Spelling {
-	return &Spelling{f.Subject, claim.NormalSubject(f.Subject), f.Verdict, claim.NormalVerdict(f.Verdict)}
+	return &Spelling{f.Subject, claim.NormalSubject(f.Subject), f.Verdict, claim.NormalVerdict(f.Verdict), f.SameAs != ""}
 }
 
 // Admits is matches for a watch, which has no filter on the whole subject. It respells nothing.
 func (w *Wording) Admits(s *Spelling) bool {
-	return (!w.HasVerdict || s.signedVerdict == w.Verdict || s.verdict == w.Verdict) && (strings.HasPrefix(s.signedSubject, w.typed) || w.starts(s.subject))
+	return (w.Links || !s.link) &&
+		(!w.HasVerdict || s.signedVerdict == w.Verdict || s.verdict == w.Verdict) && (strings.HasPrefix(s.signedSubject, w.typed) || w.starts(s.subject))
 }
 
 // starts reports whether a subject in today's spelling has the prefix, which may end within an id that is signed in upper case.

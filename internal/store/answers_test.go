@@ -280,6 +280,9 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 	for range 30 {
 		rng, like := w.rng, pick(w.rng, o.claims...)
 		q := FindingQuery{Limit: pick(rng, 1, 7, 1000), ByCount: rng.IntN(3) == 0, Open: rng.IntN(3) == 0}
+		if w.links {
+			q.Joined, q.Links = rng.IntN(4) > 0, rng.IntN(3) == 0
+		}
 		for range rng.IntN(4) {
 			pick(rng,
 				func() { q.Subject = pick(rng, "a", "ab", "none", "cve-1 x") },
@@ -309,7 +312,7 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 func (w *world) checkListed(o *oracle, q FindingQuery, got []Finding) {
 	want := map[claim.FindingID]Finding{}
 	for id, f := range o.findings {
-		if f.matches(q) {
+		if o.listed(f, q) {
 			want[id] = f.Finding
 		}
 	}
@@ -322,7 +325,7 @@ func (w *world) checkListed(o *oracle, q FindingQuery, got []Finding) {
 func (w *world) checkOrder(o *oracle, q FindingQuery, got []Finding) {
 	born := func(f Finding) uint64 { return slices.MinFunc(o.findings[f.ID].statements, byClaimID).id.Clock() }
 	newest := func(a, b Finding) int { return cmp.Or(cmp.Compare(born(b), born(a)), bytes.Compare(b.ID[:], a.ID[:])) }
-	byCount := func(a, b Finding) int { return cmp.Or(countIn(b, q.Open)-countIn(a, q.Open), newest(a, b)) }
+	byCount := func(a, b Finding) int { return cmp.Or(countIn(b, q)-countIn(a, q), newest(a, b)) }
 	bySubject := func(a, b Finding) int {
 		return cmp.Or(strings.Compare(tally.Filed(a.Subject), tally.Filed(b.Subject)), newest(a, b))
 	}
@@ -337,8 +340,11 @@ func (w *world) checkOrder(o *oracle, q FindingQuery, got []Finding) {
 	}
 }
 
-func countIn(f Finding, open bool) int {
-	if open {
+func countIn(f Finding, q FindingQuery) int {
+	if q.Joined {
+		f = *f.Joined()
+	}
+	if q.Open {
 		return f.OpenCount
 	}
 	return f.Count

@@ -296,8 +296,8 @@ func TestAWatchOfCrowdedConclusionsTellsEveryChange(t *testing.T) {
 					events := soon(t, watch.Next)
 					if last, more = watch.Position(), len(events) > 0; more {
 						for _, e := range events[:1+w.rng.IntN(len(events))] {
-							if counts := got[e.Finding.ID]; len(counts) == 0 || counts[len(counts)-1] != countIn(e.Finding, q.Open) {
-								got[e.Finding.ID], last = append(counts, countIn(e.Finding, q.Open)), e.EventID
+							if counts := got[e.Finding.ID]; len(counts) == 0 || counts[len(counts)-1] != countIn(e.Finding, FindingQuery{Open: q.Open}) {
+								got[e.Finding.ID], last = append(counts, countIn(e.Finding, FindingQuery{Open: q.Open})), e.EventID
 								continue
 							}
 							t.Fatalf("no news: %+v", e)
@@ -313,7 +313,7 @@ func TestAWatchOfCrowdedConclusionsTellsEveryChange(t *testing.T) {
 					read()
 				}
 				for id, f := range w.oracle(w.claims).findings {
-					if counts, count := append([]int{0}, want[id]...), countIn(f.Finding, q.Open); count != counts[len(counts)-1] {
+					if counts, count := append([]int{0}, want[id]...), countIn(f.Finding, FindingQuery{Open: q.Open}); count != counts[len(counts)-1] {
 						want[id] = append(want[id], count)
 					}
 				}

@@ -354,6 +354,9 @@ func (w *world) oracle(accepted []*made) *oracle {
 			o.findings[id] = &expectedFinding{Finding: Finding{ID: id, Subject: statement.Subject, Verdict: statement.Verdict}, standing: claimSet{}}
 		}
 		f := o.findings[id]
+		if statement.SameAs != "" {
+			f.Subject, f.SameAs = min(statement.Subject, statement.SameAs), max(statement.Subject, statement.SameAs)
+		}
 		f.members, f.Claims = append(f.members, m), f.Claims+1
 		if m.Kind == claim.Relay {
 			f.Relays++
@@ -362,31 +365,37 @@ func (w *world) oracle(accepted []*made) *oracle {
 		}
 		if slices.Contains(w.withheld, m.id) {
 			o.withheld[sourceOf(m)] = true
-			f.Withheld = f.Withheld || f.Verdict == "" && states(sourceOf(m))
+			f.Withheld = f.Withheld || f.Verdict == "" && f.SameAs == "" && states(sourceOf(m))
 		}
 	}
 	for _, f := range o.findings {
-		nodes, placed, users := map[string]bool{}, map[string]bool{}, map[claim.Digest][]*made{}
-		f.acts = map[claim.Digest]claim.Digest{}
-		for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
-			f.tie(m)
-			if o.judged[m] = o.judge(m, f, users); o.judged[m].why == "" {
-				f.standing[m] = true
-				if !placed[m.by.Origin] {
-					placed[m.by.Origin], nodes[m.by.Node] = true, true
-				}
-				f.FirstAt, f.LastAt = min(cmp.Or(f.FirstAt, m.At), m.At), max(f.LastAt, m.At)
-			}
-		}
-		unrevoked := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return m.by.RevokedAt != 0 })
-		f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(unrevoked...)))
-		f.CitedWithdrawn = o.lostGrounds(f, unrevoked)
-		o.countOpen(f)
-		if f.Verdict == "" && !f.Withheld {
+		o.count(f)
+		if f.Verdict == "" && f.SameAs == "" && !f.Withheld {
 			f.Body = f.statements[0].Body
 		}
 	}
+	o.join()
 	return o
+}
+
+// count judges the claims of a finding, and fills in its numbers.
+func (o *oracle) count(f *expectedFinding) {
+	nodes, placed, users := map[string]bool{}, map[string]bool{}, map[claim.Digest][]*made{}
+	f.acts = map[claim.Digest]claim.Digest{}
+	for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
+		f.tie(m)
+		if o.judged[m] = o.judge(m, f, users); o.judged[m].why == "" {
+			f.standing[m] = true
+			if !placed[m.by.Origin] {
+				placed[m.by.Origin], nodes[m.by.Node] = true, true
+			}
+			f.FirstAt, f.LastAt = min(cmp.Or(f.FirstAt, m.At), m.At), max(f.LastAt, m.At)
+		}
+	}
+	unrevoked := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return m.by.RevokedAt != 0 })
+	f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(unrevoked...)))
+	f.CitedWithdrawn = o.lostGrounds(f, unrevoked)
+	o.countOpen(f)
 }
 
 // resolve goes down a claim's relays and back up.
@@ -403,6 +412,9 @@ func (o *oracle) resolve(m *made) Resolved {
 		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawnBy(source) != "", Subject: f.Subject, Verdict: f.Verdict,
 		Body: source.Body, Run: source.Run, Report: source.Report, Key: source.Key, BuiltAt: source.BuiltAt, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
 		Withheld: o.withheld[source] || f.Withheld && states(source),
+	}
+	if r.SameAs = f.SameAs; r.SameAs != "" && states(source) {
+		r.Subject, r.SameAs = source.Subject, source.SameAs
 	}
 	if source != m {
 		r.SourceBytes = len(source.block.Payload)
@@ -499,7 +511,9 @@ func (o *oracle) kin(f *expectedFinding) (rivals, similar map[claim.FindingID]Fi
 	for id, other := range o.findings {
 		a, b := claim.NormalSubject(f.Subject), claim.NormalSubject(other.Subject)
 		alike := claim.NormalVerdict(f.Verdict) == claim.NormalVerdict(other.Verdict) && f.Body == other.Body && !f.Withheld && !other.Withheld
-		if id != f.ID && alike && strings.EqualFold(a, b) {
+		if f.SameAs != "" || other.SameAs != "" {
+			continue
+		} else if id != f.ID && alike && strings.EqualFold(a, b) {
 			similar[id] = other.unchecked()
 		} else if id != f.ID && a == b {
 			rivals[id] = other.unchecked()

@@ -43,36 +43,41 @@ func (w *world) deliveries(claims []*made) []*made {
 
 func TestAnswersEqualAPlainWalk(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := newWorld(t, seed, []int{3, 12, 150}[seed%3])
-		fs := disktest.New()
-		s := w.open(fs)
-		order := w.deliveries(w.grow(400))
-		for sent := 0; sent < len(order); {
-			n := min(pick(w.rng, 1, 1, 5, 60), len(order)-sent)
-			ingest(t, s, order[sent:sent+n]...)
-			switch sent += n; w.rng.IntN(20) {
-			case 0:
-				must(t, s.Close())
-				s = w.open(fs)
-			case 1:
-				fs = fs.Kill()
-				s = w.open(fs)
-			case 2:
-				must(t, s.Close())
-				must(t, disk.RemoveAll(fs, "data/index"))
-				s = w.open(fs)
-			case 3:
-				w.withdraw()
-				s.SignersChanged()
-			case 5:
-				w.withhold(pick(w.rng, w.claims...))
-			case 4:
-				w.check(s, order[:sent])
-			}
-		}
-		w.check(s, order)
-		w.verify(s)
+		newWorld(t, seed, []int{3, 12, 150}[seed%3]).deliverAndCheck()
 	})
+}
+
+// deliverAndCheck sends a store random claims in any order, among restarts and new records.
+func (w *world) deliverAndCheck() {
+	t := w.t
+	fs := disktest.New()
+	s := w.open(fs)
+	order := w.deliveries(w.grow(400))
+	for sent := 0; sent < len(order); {
+		n := min(pick(w.rng, 1, 1, 5, 60), len(order)-sent)
+		ingest(t, s, order[sent:sent+n]...)
+		switch sent += n; w.rng.IntN(20) {
+		case 0:
+			must(t, s.Close())
+			s = w.open(fs)
+		case 1:
+			fs = fs.Kill()
+			s = w.open(fs)
+		case 2:
+			must(t, s.Close())
+			must(t, disk.RemoveAll(fs, "data/index"))
+			s = w.open(fs)
+		case 3:
+			w.withdraw()
+			s.SignersChanged()
+		case 5:
+			w.withhold(pick(w.rng, w.claims...))
+		case 4:
+			w.check(s, order[:sent])
+		}
+	}
+	w.check(s, order)
+	w.verify(s)
 }
 
 func TestConcurrentDeliveryGivesTheSameAnswers(t *testing.T) {

@@ -80,11 +80,12 @@ func (s *Store) Finding(id claim.FindingID) (query.Finding, []query.Witness, err
 }
 
 func (s *Store) VersionedFinding(id claim.FindingID) (query.Finding, []query.Witness, query.Version, error) {
-	return s.reads().VersionedFinding(id)
+	return s.reads().ReadFinding(id, true, false)
 }
 
 func (s *Store) FindingNumbers(id claim.FindingID) (query.Finding, query.Version, error) {
-	return s.reads().FindingNumbers(id)
+	f, _, version, err := s.reads().ReadFinding(id, false, false)
+	return f, version, err
 }
 
 func (s *Store) Findings(ctx context.Context, q query.FindingQuery) (findings []query.Finding, next string, err error) {

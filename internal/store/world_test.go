@@ -21,6 +21,8 @@ type world struct {
 	rng *rand.Rand
 	// older keeps version 6 out of its random claims.
 	older bool
+	// links puts links among them.
+	links bool
 
 	mu         sync.Mutex
 	enrolments []*enrolment
@@ -208,6 +210,9 @@ func (w *world) grow(n int) []*made {
 			}
 		case claim.Retract, claim.Resolve:
 			parents, c.Body = append(parents, earlier()), pick(rng, "", "why")
+			if w.links && rng.IntN(4) == 0 {
+				parents[0] = w.someLink(parents[0])
+			}
 			by = w.mostlyBy(parents[0].by.Origin)
 		case claim.Derive:
 			for range pick(rng, 1, 2, 2, 3, 40) {
@@ -224,6 +229,9 @@ func (w *world) grow(n int) []*made {
 			}
 		}
 		w.concern(&c)
+		if w.links && c.Kind.States() {
+			w.relink(&c)
+		}
 		w.make(by, w.inVersion6(c, "run-1", "run-2", "run-10", "file"), parents...)
 	}
 	return slices.Clone(w.claims[start:])

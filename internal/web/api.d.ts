@@ -43,6 +43,15 @@ interface Finding {
   first_at?: string;
   last_at?: string;
   withheld?: boolean;
+  joined_count: number;
+  joined_open_count: number;
+  group?: { findings: number; cited: number; nodes: number; last_at?: string; resolved_by?: string };
+  same_as?: string;
+  holds?: boolean;
+}
+
+interface Link extends Finding {
+  by: { origin: string; id: string; curator?: boolean }[];
 }
 
 interface FindingPage {
@@ -68,6 +77,7 @@ interface Claim {
   asserted_by?: string;
   observed_at?: string;
   subject: string;
+  same_as?: string;
   verdict: string;
   body: string;
   evidence: Evidence[];
@@ -122,6 +132,10 @@ interface ChangedVerdict {
 
 interface Explanation {
   finding: Finding;
+  members?: Finding[];
+  links?: Link[];
+  group_too_large?: boolean;
+  alike?: Finding[];
   witnesses: Testimony[];
   seen_since?: Testimony[];
   shared_evidence: (Evidence & { origins: string[] })[];
@@ -171,6 +185,7 @@ interface Agents {
     recent_bytes: number;
     revoked?: boolean;
     read_only?: boolean;
+    curator?: boolean;
   }[];
   recent_seconds: number;
   more?: boolean;

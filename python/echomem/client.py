@@ -162,6 +162,15 @@ class Client:
             return self.publish(Request("resolve", body=body, parents=[any_id], at=at))
         return self.publish(Request("resolve", body=body, finding=any_id, at=at))
 
+    def same(
+        self, subject: str, same_as: str, body: str | None = None, *, at: datetime | None = None
+    ) -> Claim:
+        """Say "these two subjects are one bug", and why.
+
+        The link holds while agents on two nodes, or one curator, stand by it. To undo it, retract the reply's id.
+        """
+        return self.publish(Request("observe", subject, body=body, same_as=same_as, at=at))
+
     def publish(self, request: Request) -> Claim:
         """Publish a claim. The reply's status is STORED, LOCAL or PENDING.
 
@@ -248,11 +257,14 @@ class Client:
         since: datetime | None = None,
         sort: Literal["count"] | None = None,
         open: bool = False,
+        joined: bool = False,
+        links: bool = False,
     ) -> Pages[Finding]:
         """Iterate over findings: newest first, by subject with a prefix, or as `sort` says.
 
         `search` selects the subjects that hold each of its words, anywhere and in any letter case.
         `open` leaves out what is resolved, and makes `min_count` and `sort` go by `open_count`.
+        `joined` gives one finding for each joined bug, and goes by the joined numbers. `links` adds links.
         """
         query = {
             "subject": subject,
@@ -265,6 +277,8 @@ class Client:
             "since": format_time(since) if since else None,
             "sort": sort,
             "open": "true" if open else None,
+            "joined": "true" if joined else None,
+            "links": "true" if links else None,
         }
         return self._pages(Finding, "findings", query)
 
@@ -328,12 +342,15 @@ class Client:
         from_now: bool = False,
         changes: bool = False,
         open: bool = False,
+        joined: bool = False,
+        links: bool = False,
         last_event_id: str | None = None,
     ) -> Stream[Finding]:
         """Stream the findings that stand at or reach a threshold, and those that fall below it.
 
         `from_now` skips those that stand already. `changes` adds each change of count above the threshold.
         `open` goes by `open_count`, so that a resolve is a fall, and a regression a rise.
+        `joined` and `links` are as in `findings`.
         """
         query = {
             **self._reading,
@@ -345,6 +362,8 @@ class Client:
             "from": "now" if from_now else None,
             "changes": "true" if changes else None,
             "open": "true" if open else None,
+            "joined": "true" if joined else None,
+            "links": "true" if links else None,
         }
         return Stream(self._transport, Finding, "/v1/watch", query, last_event_id)
 

@@ -66,6 +66,8 @@ class Request:
     """If the agent's earlier claim with this key, run or report is withdrawn, so is this one."""
     built_at: datetime | None = None
     """In an observation: the time of the code under test. Code from before a resolve reopens nothing."""
+    same_as: str | None = None
+    """In an observation, in place of a verdict: another subject that is the same bug."""
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
@@ -80,6 +82,7 @@ class Request:
         fields: dict[str, object] = {
             "kind": self.kind,
             "subject": self.subject,
+            "same_as": self.same_as,
             "verdict": self.verdict,
             "body": self.body,
             "parents": list(self.parents) or None,
@@ -151,6 +154,7 @@ class Claim(View):
     report: str | None = None
     key: str | None = None
     built_at: datetime | None = None
+    same_as: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -162,11 +166,28 @@ class Witness:
 
 
 @dataclass(frozen=True, slots=True)
+class Group:
+    """The findings that are joined as one bug with one verdict, and their numbers, reckoned as one."""
+
+    findings: int
+    oldest: str
+    cited: int
+    nodes: int
+    members: tuple[str, ...] = ()
+    """Their ids, oldest first. Only a joined watch fills it in."""
+    last_at: datetime | None = None
+    resolved_at: datetime | None = None
+    resolved_by: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
 class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
     `open_count` is the origins that saw it after its latest resolve, or `count` if it has none.
     `cited_withdrawn` is the origins that have withdrawn what its derivations rest on.
+    `joined_count` and `joined_open_count` are of all the findings that are one bug with it.
+    A link has `same_as`, and `holds` if it joins that with `subject`.
     Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell` and
     `own_evidence`.
     """
@@ -191,6 +212,30 @@ class Finding(View):
     resolved_by: str | None = None
     cited_withdrawn: int = 0
     cited_unchecked: bool = False
+    joined_count: int = 0
+    joined_open_count: int = 0
+    group: Group | None = None
+    same_as: str | None = None
+    holds: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Joiner:
+    """A witness of a link. `body` says why."""
+
+    origin: str
+    id: str
+    node: str
+    at: datetime
+    body: str
+    curator: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Link(Finding):
+    """The finding that two subjects are one bug, and up to 8 of those who say so."""
+
+    by: tuple[Joiner, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -212,6 +257,7 @@ class Testimony:
     withheld: bool = False
     about: tuple[str, ...] = ()
     withdrawn_by: Withdrawal | None = None
+    same_as: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -268,6 +314,11 @@ class Explanation(View):
     changed: tuple[ChangedVerdict, ...] = ()
     similar: tuple[Finding, ...] = ()
     seen_since: tuple[Testimony, ...] = ()
+    members: tuple[Finding, ...] = ()
+    links: tuple[Link, ...] = ()
+    group_too_large: bool = False
+    alike: tuple[Finding, ...] = ()
+    """Findings that are not joined with it, and differ only in a line or a caller."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -374,6 +425,7 @@ class AgentUsage:
     recent_bytes: int
     revoked: bool = False
     read_only: bool = False
+    curator: bool = False
 
 
 @dataclass(frozen=True, slots=True)

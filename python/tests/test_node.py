@@ -22,6 +22,16 @@ class RealNode(unittest.TestCase):
         self.bob = self.enterContext(Client(token=os.environ["OTHER_TOKEN"]))
         self.subject = f"café & 100% {uuid.uuid4()}"
 
+    def test_a_link_is_listed_when_asked_for(self) -> None:
+        other = self.subject + " again"
+        seen = self.ann.observe(self.subject, "crashes")
+        link = self.ann.same(other, self.subject, "one stack")
+        self.assertEqual((link.subject, link.same_as), (other, self.subject))
+        self.assertEqual([f.joined_count for f in self.ann.findings(self.subject, joined=True)], [1])
+        self.assertEqual([f.id for f in self.ann.findings(other, links=True)], [link.finding])
+        [shown] = self.ann.explain(seen.id).links
+        self.assertEqual((shown.same_as, shown.holds, shown.by[0].body), (other, False, "one stack"))
+
     def test_an_echo_counts_once_and_a_second_observer_twice(self):
         body, evidence = "a\r\n\0\U0001f600", (Evidence("u"), Evidence(sha256="0" * 64))
         first = self.ann.observe(self.subject, "Bad", body=body, evidence=evidence, confidence=0)

@@ -32,7 +32,8 @@ type Explanation struct {
 	// Rivals are the other findings on the subject. Similar are those that make the
 	// same statement but for letter case or an old spelling. Both come highest count first.
 	Rivals, Similar []query.Finding
-	More            bool // a list was cut, or there is too much evidence to compare it all
+	Grouping
+	More bool // a list was cut, or there is too much evidence to compare it all
 }
 
 // Uncounted is an origin none of whose claims stands, and the latest of them.

@@ -85,6 +85,9 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 	if e.Finding, err = v.WholeFinding(s); err != nil {
 		return err
 	}
+	if err = e.findGroup(v, limit); err != nil || e.Finding.SameAs != "" {
+		return err
+	}
 	own, rivals, similar, latest := &e.Finding, strongest{limit: limit}, strongest{limit: limit}, map[string][]word{}
 	subject, verdict, tag := claim.NormalSubject(own.Subject), claim.NormalVerdict(own.Verdict), tally.TagOf(own.Verdict)
 	body := tally.BodyTagOf(own.Body)
@@ -97,7 +100,7 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 		} else if err == nil && !k.DescribeBy(&k.card) {
 			err = v.Describe(&k.Finding, k.Number)
 		}
-		if err != nil {
+		if err != nil || k.SameAs != "" {
 			return err
 		}
 		sameVerdict := k.card.Tag == tag && claim.NormalVerdict(k.Verdict) == verdict
@@ -112,6 +115,7 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 		return nil
 	})
 	e.Rivals, e.Similar, e.More = rivals.list, similar.list, e.More || rivals.cut != nil || similar.cut != nil
+	err = cmp.Or(err, v.JoinAll(e.Rivals), v.JoinAll(e.Similar))
 	if err == nil && len(latest) > 0 {
 		err = e.findChanged(v, s, latest, limit)
 	}

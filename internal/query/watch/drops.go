@@ -124,12 +124,20 @@ func (w *Watch) crossDrop(ctx context.Context, b *batch) error {
 		} else if w.at.Mark != before.Head { // the position is within another drop, which a crash undid
 			return query.ErrGone
 		}
-		finished, err := w.scan(w.reaching(before), b, func(finding uint64) error { return w.examineDropped(before, after, finding, b) })
+		finished, err := w.scanDrop(before, after, b)
 		if finished && err == nil {
 			w.at.dropped = after.Dropped
 		}
 		return err
 	})
+}
+
+func (w *Watch) scanDrop(before, after *query.View, b *batch) (finished bool, err error) {
+	examine := func(finding uint64) error { return w.examineDropped(before, after, finding, b) }
+	if w.joins(before) {
+		return w.scanJoined(w.shiftOf(before, after), w.reaching(before), false, b, examine)
+	}
+	return w.scan(w.reaching(before), b, examine)
 }
 
 // examineDropped adds the event, if any, that a drop makes for a finding.

@@ -31,6 +31,8 @@ type effect struct {
 
 	telling
 	moment uint64 // the store's claims when stage's head was read
+	// linked says that its events may have joined numbers, which the claims of other findings change.
+	linked bool
 }
 
 // telling is the part of an effect that depends on what has come since.
@@ -52,7 +54,7 @@ func steady(s *query.Stage) bool { return !s.Conclusions && !s.Head.Thinned() }
 
 // shakenBy returns the other findings that a retraction may change. The caller has locked the effect, and must not change them.
 func (e *effect) shakenBy(v *query.View) (_ []uint64, err error) {
-	if !e.hasShaken {
+	if !e.hasShaken && e.row.Shakes() {
 		e.shaken, err = v.ShakenBy(&e.row)
 		e.hasShaken = err == nil
 		e.page.grow(8 * len(e.shaken))
@@ -77,8 +79,13 @@ func (e *effect) moveTo(v *query.View) error {
 	if err != nil {
 		return err
 	}
+	if !e.linked {
+		if e.linked, err = v.Linked(e.stage.Number); err != nil {
+			return err
+		}
+	}
 	switch {
-	case e.newest != nil && steady(e.newest) && head == e.stage.Head:
+	case e.newest != nil && steady(e.newest) && !e.linked && head == e.stage.Head:
 	case v.Head.Claims < e.moment || head.Thinned():
 		e.telling = telling{}
 	default:

@@ -74,6 +74,11 @@ func (w *Watch) event(v *query.View, of *effect, outdated bool) (*Event, error) 
 	}
 	f := &e.Finding
 	f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
+	f.SameAs = is.SameAs
+	if err == nil {
+		err = v.JoinAt(f, s.End, census)
+		of.linked = of.linked || f.Group != nil
+	}
 	if err == nil && w.at.scan == noScan {
 		w.at.Mark, err = v.MarkAt(w.at.Claims)
 	}

@@ -27,7 +27,7 @@ const (
 	scanOfStanding          // the reader had been told nothing
 	scanOfRecords           // revocations or voids have arrived
 	scanOfDrop              // the next drop has come
-	scanOfRoots             // the last claim is a retraction, which may have withdrawn the roots of conclusions
+	scanOfRoots             // the last claim is a retraction, which may have withdrawn the roots of conclusions, or it bears on a group
 )
 
 // means reports whether the position's records are the same here and now.

@@ -18,6 +18,8 @@ type Query struct {
 	Verdict, Prefix string
 	FromNow         bool // leave out those that meet the threshold at the start
 	Changes         bool // also report each change of count while the threshold is met
+	Regroups        bool // if Joined, likewise each change of a group's members
+	Links           bool // report links too
 }
 
 // Event says that a finding meets a threshold, or no longer does.
@@ -27,6 +29,8 @@ type Event struct {
 	Version     query.Version
 	OwnEvidence int
 	Fell        bool
+	// Joined says that it goes by the finding's group, whose Version it has.
+	Joined bool
 	// Outdated says that the numbers are those of an earlier moment than the Step's.
 	Outdated bool
 	// Encoded is for the caller to keep what it makes of the event. Several watches may be given the same one, so nothing else may be changed.
@@ -44,6 +48,7 @@ type Watch struct {
 	wording query.Wording
 	at      position
 	quiet   quiet
+	widened widened
 	drops   *recentDrops
 }
 
@@ -51,7 +56,7 @@ type Watch struct {
 // the threshold now. An event of a history that the store does not have is ErrGone, and so is
 // one from before a drop that open watches have passed. The caller must Close it.
 func (s *Streams) Watch(q Query, lastEventID string) (*Watch, error) {
-	w := &Watch{query: q, drops: &s.drops, wording: query.NewWording("", q.Prefix, q.Verdict), quiet: quiet{}}
+	w := &Watch{query: q, drops: &s.drops, wording: query.NewWording("", q.Prefix, q.Verdict, q.Links), quiet: quiet{}}
 	w.stream = stream[*Event]{queries: s.queries, advance: w.advance}
 	w.note()
 	err := s.queries.Read(context.Background(), func(v *query.View) error { return w.start(v, lastEventID) })
@@ -97,7 +102,7 @@ func (b *batch) add(e *Event) {
 	if b.events == nil {
 		b.events = make([]*Event, 0, 32)
 	}
-	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.Size()+256
+	b.events, b.bytes = append(b.events, e), b.bytes+e.Finding.Size()+16*len(e.Finding.Members())+256
 }
 
 func (w *Watch) advance(v *query.View) (events []*Event, idle bool, err error) {
@@ -172,15 +177,21 @@ func (w *Watch) scanSome(v *query.View, b *batch) (err error) {
 		if !v.Holds(w.at.Claims - 1) {
 			return query.ErrGone
 		}
-		retraction, err := v.Index.Row(w.at.Claims - 1)
+		last, err := v.Index.Row(w.at.Claims - 1)
 		if err == nil {
-			candidates, err = b.ofClaim(&retraction).shakenWith(v)
+			candidates, err = b.ofClaim(&last).shakenWith(v)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	_, err = w.scan(candidates, b, func(finding uint64) error { return w.examine(v, finding, b) })
+	examine := func(finding uint64) error { return w.examine(v, finding, b) }
+	if w.joins(v) {
+		exact := w.at.scan == scanOfRoots || w.at.scan == scanOfRecords && w.query.MinCited == 0
+		_, err = w.scanJoined(w.shiftOf(v, v), candidates, exact, b, examine)
+	} else {
+		_, err = w.scan(candidates, b, examine)
+	}
 	return err
 }
 
@@ -270,7 +281,15 @@ func (w *Watch) followSome(v *query.View, end uint64, b *batch) (err error) {
 	maps.DeleteFunc(w.quiet, func(_, until uint64) bool { return until <= w.at.Claims })
 	last, end := end, min(end, v.Next(w.at.Claims)+b.stride)
 	least := max(w.query.Witnesses(), w.query.MinCited)
+	joins := w.joins(v)
 	rowErr := b.eachRow(v, w.at.Claims, end, func(r *tally.Row) bool {
+		if joins && r.Role != counting.Bystander {
+			var linked bool
+			if linked, err = touchesLinked(v, r); linked || err != nil {
+				w.at.scan, w.at.below, end = scanOfRoots, r.Seq+1, r.Seq+1
+				return false
+			}
+		}
 		if r.Role == counting.Bystander || r.Starts() && int(r.Origins.Size) < least {
 			return true
 		}

@@ -216,6 +216,9 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 	r.link = uint64(e.read.filing.topic())
 	w.postBirth(Birth{s.Clock, e.finding.start(), r.Seq})
 	w.findingCount++
+	if e.Claim.SameAs != "" {
+		w.fileLink(r, &s)
+	}
 	return w.file(e.read.filing, &s, &e.Claim)
 }
 
@@ -246,6 +249,11 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 		h.Topic = before.topic
 	}
 	w.join(r, &h, s)
+	if w.entry.Claim.SameAs != "" {
+		w.fileLink(r, s)
+	} else if r.Role == counting.Retraction {
+		return w.heedRetractedLink(r, h.Topic)
+	}
 	return nil
 }
 

@@ -118,7 +118,8 @@ func (a *Auditor) checkBirth(finding uint64, head Head, speaker *ledger.Held) er
 // checkCards holds a finding's cards against its head, its steps and a claim that states it.
 func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) error {
 	var card Card
-	err := a.w.EachCard(Filed(speaker.Subject), finding, 1, nil, func(c *Card) bool { card = *c; return false })
+	subject, _ := speaker.Pair()
+	err := a.w.EachCard(Filed(subject), finding, 1, nil, func(c *Card) bool { card = *c; return false })
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ var (
 	Tables = []index.TableSpec{
 		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
 		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard, Trim: trimCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
-		{Name: "births"}, {Name: "runs", Lookups: true}, {Name: "filters"},
+		{Name: "births"}, {Name: "runs", Lookups: true}, {Name: "filters"}, {Name: "links", Group: listOfLinkKey},
 	}
 	Columns = []index.ColumnSpec{
 		{Name: "rows", Row: rowSize, Fields: rowFields}, {Name: "notes"}, {Name: "lineage"},
@@ -76,6 +76,7 @@ type Index struct {
 	cards       *index.Table // cardKey → a later card
 	postings    *index.Table // postingKey
 	retractions *index.Table // see retractions.go
+	links       *index.Table // see links.go
 	births      *index.Table // a Birth
 	runs        *index.Table // a finding and a run's hash → the enrolment that first had it
 
@@ -94,6 +95,7 @@ type unposted struct {
 	page []uint32  // the signer of each claim in the last page
 
 	retractedBelow uint64 // no retraction has this seq or a higher one
+	linkedBelow    uint64 // nor any step of a link that may hold
 	salt           salt
 	base           timeBase
 	codec          codec
@@ -106,7 +108,7 @@ func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
 		subjects: parts.Table("subjects"), cards: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
-		births: parts.Table("births"), runs: parts.Table("runs"), filters: parts.Table("filters"),
+		births: parts.Table("births"), runs: parts.Table("runs"), filters: parts.Table("filters"), links: parts.Table("links"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
 		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}

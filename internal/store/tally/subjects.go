@@ -84,10 +84,11 @@ type filing []byte
 const filingHeader = topicSize + 4 + 1 + 2
 
 func appendFiling(b []byte, c *claim.Claim) filing {
-	filed := appendFiled(make([]byte, 0, 256), c.Subject)
+	subject, _ := c.Pair()
+	filed := appendFiled(make([]byte, 0, 256), subject)
 	folded := AppendFolded(make([]byte, 0, 256), filed)
 	b = binary.LittleEndian.AppendUint32(topicOfFolded(folded).append(b), verdictNumber(c.Verdict))
-	b = binary.LittleEndian.AppendUint16(append(b, byte(bit(string(filed) == c.Subject))), uint16(len(folded)))
+	b = binary.LittleEndian.AppendUint16(append(b, byte(bit(string(filed) == subject))), uint16(len(folded)))
 	return append(append(b, folded...), shifted(filed)...)
 }
 

@@ -64,6 +64,8 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			finding, step := parseCardKey(key)
 			return ix.held.WasDropped(finding) || step != ofBystander && ix.held.WasDropped(step)
 		})
+	case "links":
+		return index.Unless(func(key, _ []byte) bool { return ix.deadLinkEntry(key, dead) })
 	case "catalogue":
 		return catalogueSifter(ix.codec, dead)
 	case "filters":

@@ -97,7 +97,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	w.signers.refresh()
 	w.signers.Arrivals.restart(w.arrival())
 	w.retractedBelow = w.Claims()
-	return w, cmp.Or(w.loadPage(), w.loadCitations())
+	return w, cmp.Or(w.loadPage(), w.loadCitations(), w.loadLinks())
 }
 
 // Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, for each

@@ -28,6 +28,7 @@ var briefLimit = max(brief.claims, brief.rivals+1)
 // statement holds all the text that agents wrote. It appears only under the key "untrusted".
 type statement struct {
 	Subject  string     `json:"subject,omitempty"`
+	SameAs   string     `json:"same_as,omitempty"`
 	Verdict  string     `json:"verdict,omitempty"`
 	Body     string     `json:"body,omitempty"`
 	Evidence []evidence `json:"evidence,omitempty"`
@@ -36,7 +37,7 @@ type statement struct {
 
 func (x extent) cut(s statement) statement {
 	return statement{Subject: terminal.Cut(s.Subject, x.name), Verdict: terminal.Cut(s.Verdict, x.name),
-		Body: terminal.Cut(s.Body, x.text), Run: terminal.Cut(s.Run, x.name)}
+		Body: terminal.Cut(s.Body, x.text), Run: terminal.Cut(s.Run, x.name), SameAs: terminal.Cut(s.SameAs, x.name)}
 }
 
 type evidence struct {
@@ -48,6 +49,9 @@ type evidence struct {
 type tally struct {
 	Count         int        `json:"count" jsonschema:"The different agents that observed this very statement, and have not withdrawn it."`
 	OpenCount     int        `json:"open_count" jsonschema:"Those of them that saw it after it was last resolved: all, if it never was."`
+	JoinedCount   int        `json:"joined_count" jsonschema:"count, over all the findings that are joined with it as one bug."`
+	JoinedOpen    int        `json:"joined_open_count"`
+	Holds         *bool      `json:"holds,omitempty" jsonschema:"For a link: whether it joins its subjects."`
 	ResolvedAt    *time.Time `json:"resolved_at,omitempty"`
 	ResolvedBy    string     `json:"resolved_by,omitempty"`
 	Nodes         int        `json:"nodes" jsonschema:"The different machines on which they did."`
@@ -63,7 +67,7 @@ type tally struct {
 	Withheld      bool       `json:"withheld,omitempty" jsonschema:"The lab has withheld its body."`
 	Untrusted     statement  `json:"untrusted"`
 
-	resolution, grounds string
+	resolution, grounds, joining string
 }
 
 type rival struct {
@@ -76,7 +80,11 @@ func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
 	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
 		Cited: f.Cited, Withdrawn: f.CitedWithdrawn, grounds: f.Grounds(), Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
-		Untrusted: x.cut(statement{Subject: f.Subject, Verdict: f.Verdict, Body: f.Body})}
+		Untrusted: x.cut(statement{Subject: f.Subject, Verdict: f.Verdict, Body: f.Body, SameAs: f.SameAs})}
+	s.JoinedCount, s.JoinedOpen, s.joining = f.JoinedCount, f.JoinedOpenCount, f.Joining()
+	if f.SameAs != "" {
+		s.Holds = &f.Holds
+	}
 	if f.ResolvedBy != "" {
 		s.ResolvedAt, s.ResolvedBy, s.resolution = &f.ResolvedAt, f.ResolvedBy, " Resolved "+f.Resolution()+"."
 	}
@@ -93,6 +101,9 @@ func (s tally) headline() string {
 	text := fmt.Sprintf("Count %d: %s in %s.", s.Count, terminal.Plural(s.Count, "independent observer"), terminal.Plural(s.Messages, "message")) + s.resolution
 	if s.grounds != "" {
 		text += " " + s.grounds
+	}
+	if s.joining != "" {
+		text += " Joining: " + s.joining + "."
 	}
 	if len(s.OtherVerdicts) == 0 {
 		return text + " No other verdict on this subject."
@@ -140,7 +151,7 @@ type shownClaim struct {
 func show(c client.Claim, x extent) shownClaim {
 	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, AcceptedAt: c.AcceptedAt, Confidence: c.Confidence,
 		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld, Stands: c.Stands, Why: c.Why, About: c.About,
-		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: x.cut(statement{Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Run: c.Run})}
+		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: x.cut(statement{Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Run: c.Run, SameAs: c.SameAs})}
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
 	}
@@ -153,7 +164,7 @@ func show(c client.Claim, x extent) shownClaim {
 func showWitnesses(testimony []client.Testimony, x extent) []shownClaim {
 	return showFirst(testimony, x.claims, func(w client.Testimony) shownClaim {
 		return show(client.Claim{ID: w.ID, Kind: w.Kind, Agent: w.Origin, At: w.At, Confidence: w.Confidence, Retracted: w.Retracted,
-			WithdrawnBy: w.WithdrawnBy, About: w.About, Withheld: w.Withheld, Subject: w.Subject, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
+			WithdrawnBy: w.WithdrawnBy, About: w.About, Withheld: w.Withheld, Subject: w.Subject, SameAs: w.SameAs, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
 	})
 }
 

@@ -26,6 +26,7 @@ type explainInput struct {
 
 type explainAnswer struct {
 	tally
+	grouping
 	Claim          *shownClaim      `json:"claim,omitempty"`
 	ClaimCount     *int             `json:"claim_count,omitempty" jsonschema:"The different observers at or beneath the claim. The witnesses are then these."`
 	Standing       int              `json:"standing" jsonschema:"The witnesses whose observations have not been withdrawn."`
@@ -142,9 +143,8 @@ func explainAnswerOf(e client.Explanation, w *window, x extent) explainAnswer {
 	out.Changed = showFirst(within(w, e.Changed), w.size, func(c client.ChangedVerdict) changed {
 		return changed{c.Witness, c.Finding, x.cut(statement{Verdict: c.Verdict})}
 	})
-	out.Similar = showFirst(e.Similar, brief.rivals, func(f client.Finding) rival {
-		return rival{f.Count, f.ID, x.cut(statement{Subject: f.Subject, Verdict: f.Verdict})}
-	})
+	out.Similar = showFirst(e.Similar, brief.rivals, x.other)
+	out.grouping = groupingOf(e, w, x)
 	out.More = e.More || w.more || len(e.Similar) > brief.rivals
 	if w.more {
 		out.Next = strconv.Itoa(w.from + w.size)
@@ -174,6 +174,8 @@ func (a explainAnswer) headline() string {
 	say(len(a.Uncounted) > 0, "Others said this and do not count: see uncounted.")
 	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")
 	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
+	say(a.GroupTooLarge, "It is not joined, since links connect more than %d subjects.", client.MaxJoined)
+	say(len(a.Alike) > 0, "Other findings differ only in a line or a caller: see alike.")
 	say(a.Next != "", "The lists, or the claim's body or evidence, go on: pass next as after.")
 	return strings.Join(text, " ") + a.Lab.warning()
 }

@@ -31,7 +31,8 @@ func (r *run) nextNews(state Report) (next Report, news bool) {
 	}
 	changed := r.Threshold.Changes && was.Count != r.Threshold.CountOf(state.Finding)
 	// All that was reported has been resolved, and the finding has come back.
-	returned := r.Threshold.Open && state.ResolvedAt.After(was.ResolvedAt) && !state.ResolvedAt.Before(was.LastAt)
+	resolvedAt := r.Selection.numbersOf(state.Finding).ResolvedAt
+	returned := r.Threshold.Open && resolvedAt.After(was.ResolvedAt) && !resolvedAt.Before(was.LastAt)
 	return state, changed || returned
 }
 
@@ -44,6 +45,7 @@ func expired(id string, was known, node client.Version, view client.View) client
 // tell makes the reports that bring the memory to a state, unless the state does not follow the memory.
 // One that is sure to be the whole lab's latest follows anything, as it must if claims were lost with their node.
 func (r *run) tell(state Report, latest bool) (told bool, err error) {
+	state = r.asReported(state)
 	for {
 		next, news := r.nextNews(state)
 		if !news {
@@ -54,6 +56,9 @@ func (r *run) tell(state Report, latest bool) (told bool, err error) {
 		rise := !next.Fell && (!stood || r.Threshold.CountOf(next.Finding) >= was.Count)
 		r.disputed[state.ID] = true
 		if remembered && !latest && !follows(versionOf(next.WatchEvent, was.Version), was.Version, rise) {
+			return told, nil
+		}
+		if !latest && !stood && r.isOldNewsOfKin(next.WatchEvent) {
 			return told, nil
 		}
 		told = true
@@ -70,7 +75,11 @@ func (r *run) tell(state Report, latest bool) (told bool, err error) {
 // take reports an event of the watch, or disputes it.
 func (r *run) take(event Report) error {
 	delete(r.disputed, event.ID)
+	r.disputeKin(event.WatchEvent)
 	_, err := r.tell(event, false)
+	if event.Fell && r.stands(event.ID) {
+		r.disputed[event.ID] = true
+	}
 	if err == nil && !r.disputed[event.ID] {
 		r.adopt(event.WatchEvent)
 	}
@@ -87,7 +96,11 @@ func (r *run) askAfterDisputed(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if told, err := r.tell(Report{WatchEvent: now}, !now.Partial()); err != nil {
+		told, err := r.tell(Report{WatchEvent: now}, !now.Partial())
+		if err == nil {
+			err = r.settleStandIn(now)
+		}
+		if err != nil {
 			return err
 		} else if !told {
 			idle++
@@ -101,7 +114,11 @@ func (r *run) askAfterDisputed(ctx context.Context) error {
 
 // ask returns how a finding stands now.
 func (r *run) ask(ctx context.Context, id string, expiry func() client.Version) (client.WatchEvent, error) {
-	f, err := r.Node.Finding(ctx, id)
+	read := r.Node.Finding
+	if r.Threshold.Joined {
+		read = r.Node.JoinedFinding
+	}
+	f, err := read(ctx, id)
 	if view, _ := missing(err); view != nil {
 		was, _ := r.recall(id)
 		node := expiry()

@@ -68,13 +68,13 @@ var errLimit = errors.New("the limit is reached")
 // Run reports until ctx ends, with its state in the file at path.
 func (p Pager) Run(ctx context.Context, path string) (err error) {
 	t := p.Threshold
-	saved, existed, err := openState(path, selection{t.MinCount, t.MinCited, t.MinNodes, t.Verdict, t.Prefix, t.Open})
+	saved, existed, err := openState(path, selection{t.MinCount, t.MinCited, t.MinNodes, t.Verdict, t.Prefix, t.Open, t.Joined, t.Links})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, saved.close()) }()
 	r := &run{Pager: p, state: saved, disputed: map[string]bool{}}
-	r.Threshold.FromNow = false
+	r.Threshold.FromNow, r.Threshold.Regroups = false, t.Joined
 	if t.FromNow && !existed {
 		r.SkipBefore = time.Now()
 	}

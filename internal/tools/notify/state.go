@@ -38,6 +38,8 @@ type snapshot struct {
 	Standing map[string]known `json:"standing"`
 	// Fallen holds those that were reported as fallen, until every node must know.
 	Fallen map[string]known `json:"fallen,omitempty"`
+	// StandIns has the members of the groups of those Standing that a joined watch may name by another finding.
+	StandIns map[string][]string `json:"stand_ins,omitempty"`
 	// WholeAt is when a report last came from a node that covered the whole lab.
 	WholeAt time.Time `json:"whole_at,omitzero"`
 	// Cursor is the event id at which the node's watch agrees with Standing, if there is one.
@@ -59,9 +61,20 @@ type selection struct {
 	Verdict  string `json:"verdict,omitempty"`
 	Prefix   string `json:"prefix,omitempty"`
 	Open     bool   `json:"open,omitzero"`
+	Joined   bool   `json:"joined,omitzero"`
+	Links    bool   `json:"links,omitzero"`
+}
+
+// numbersOf returns a finding with the numbers that the selection goes by.
+func (s selection) numbersOf(f client.Finding) client.Finding {
+	if s.Joined {
+		return f.Joined()
+	}
+	return f
 }
 
 func (s selection) reachedBy(f client.Finding) bool {
+	f = s.numbersOf(f)
 	if s.Open && f.OpenCount < max(s.MinCount, 1) {
 		return false
 	}
@@ -91,11 +104,22 @@ type entry struct {
 	Cursor string    `json:"cursor,omitempty"`
 	// SetAside says that the report which was under way was not delivered, and will not be.
 	SetAside bool `json:"set_aside,omitzero"`
+	// StandIns replaces some of the snapshot's.
+	StandIns map[string][]string `json:"stand_ins,omitempty"`
 }
 
 func (s *snapshot) apply(e entry) {
 	if e.SetAside && s.Unsure != nil {
 		s.SetAside = append(s.SetAside[max(len(s.SetAside)+1-mostSetAside, 0):], *s.Unsure)
+	}
+	if s.StandIns == nil {
+		s.StandIns = map[string][]string{}
+	}
+	for id, members := range e.StandIns {
+		s.StandIns[id] = members
+		if len(members) == 0 {
+			delete(s.StandIns, id)
+		}
 	}
 	s.Cursor, s.Unsure = e.Cursor, e.Begin
 	if e.Begin == nil {
@@ -112,8 +136,10 @@ func (s *snapshot) remember(e client.WatchEvent, at time.Time) {
 	into, from := s.Standing, s.Fallen
 	if e.Fell {
 		into, from = from, into
+		delete(s.StandIns, e.ID)
 	}
 	delete(from, e.ID)
+	e.Finding = s.Selection.numbersOf(e.Finding)
 	into[e.ID] = known{Subject: e.Subject, Verdict: e.Verdict, Count: client.Threshold{Open: s.Selection.Open}.CountOf(e.Finding),
 		ResolvedAt: e.ResolvedAt, LastAt: e.LastAt, ReportedAt: at, Version: versionOf(e, client.Version{Latest: e.LastAt})}
 }
@@ -162,9 +188,9 @@ func (s *state) read(selected selection) (existed bool, err error) {
 	first, entries, _ := bytes.Cut(content, []byte("\n"))
 	saved := snapshot{Fallen: s.Fallen}
 	err = json.Unmarshal(first, &saved)
-	// A pager may take up or give up the open count, and keep its memory.
+	// A pager may take up or give up the open count or the joined one, and keep its memory.
 	asSaved := selected
-	asSaved.Open = saved.Selection.Open
+	asSaved.Open, asSaved.Joined = saved.Selection.Open, saved.Selection.Joined
 	switch {
 	case err != nil || saved.Format != formatName || saved.Standing == nil:
 		return false, errors.New("it is not a file that `echomem watch --state` wrote")

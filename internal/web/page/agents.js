@@ -15,7 +15,7 @@ export async function agentsView(api) {
   const rows = agents.map((a) => ({
     key: a.name,
     cells: [
-      [a.name, marks(a), a.read_only && mark("read-only")],
+      [a.name, marks(a), a.read_only && mark("read-only"), a.curator && mark("curator")],
       a.node,
       number(a.recent_claims),
       size(a.recent_bytes),

@@ -33,6 +33,7 @@ function fields(c) {
     ],
     ["Retracts", c.kind === "retract" && c.parents.map(claimLink)],
     ["About", claimLinks(c.about)],
+    ["Same as", c.same_as && quoted(c.same_as)],
     ["Verdict", c.verdict && statement(c)],
     ["Body", c.withheld ? withheld() : c.body && prose(c.body)],
     ["Evidence", evidenceList(c.evidence)],

@@ -1,6 +1,7 @@
 // One finding: its rivals, its witnesses and its messages.
 
 import { html } from "./dom.js";
+import { grouping, joining } from "./joined.js";
 import { lineageSection } from "./lineage.js";
 import {
   claimLink,
@@ -152,17 +153,23 @@ export async function findingView(api, query) {
     .sort((a, b) => (a.count ?? 0) - (b.count ?? 0))
     .at(-1);
   return [
-    html("p", { class: "eyebrow" }, e.rivals.length > 0 ? "Rival findings on" : "The only finding on"),
+    html(
+      "p",
+      { class: "eyebrow" },
+      f.same_as ? "A link from" : e.rivals.length > 0 ? "Rival findings on" : "The only finding on",
+    ),
     subjectHeading(f.subject),
     f.first_at &&
       f.last_at &&
       html("p", { class: "muted seen" }, `First seen ${time(f.first_at)}, last seen ${time(f.last_at)}.`),
     resolution(f),
     grounds(f),
+    joining(e),
     verdicts(e),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
     regression(e),
     witnesses(e),
+    grouping(e),
     otherSpellings(e.similar),
     widest && (await lineageSection(api, widest.id, [claimLink(widest.id), " "])),
     messages(f, page, query),

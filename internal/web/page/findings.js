@@ -4,7 +4,19 @@ import { Problem, session } from "./api.js";
 import { claimView } from "./claim.js";
 import { html, svg } from "./dom.js";
 import { findingView } from "./finding.js";
-import { glossary, heading, number, pager, quoted, resolvedMark, route, statement, table, time } from "./parts.js";
+import {
+  glossary,
+  heading,
+  mark,
+  number,
+  pager,
+  quoted,
+  resolvedMark,
+  route,
+  statement,
+  table,
+  time,
+} from "./parts.js";
 
 /** @import { Reading } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -25,8 +37,12 @@ function bars(count, messages, most) {
   );
 }
 
-/** It leads with the number that the list is sorted and filtered by. @type {(findings: Finding[], open: boolean) => Child} */
-function findingTable(findings, open) {
+/** @type {(f: Finding) => Finding} */
+const withGroupNumbers = (f) => ({ ...f, ...f.group, count: f.joined_count, open_count: f.joined_open_count });
+
+/** It leads with the number that the list is sorted and filtered by. @type {(findings: Finding[], open: boolean, joined: boolean) => Child} */
+function findingTable(own, open, joined) {
+  const findings = joined ? own.map(withGroupNumbers) : own;
   const by = open ? "open_count" : "count";
   const most = Math.max(8, ...findings.map((f) => f.claims));
   return table(
@@ -42,7 +58,11 @@ function findingTable(findings, open) {
         number(f.claims),
         bars(f[by], f.claims, most),
         html("a", { href: route("finding", { id: f.id }) }, quoted(f.subject, 160)),
-        [statement(f), resolvedMark(f)],
+        [
+          statement(f),
+          resolvedMark(f),
+          f.group && mark(`${number(f.group.findings)} joined: count ${number(f.joined_count)}`),
+        ],
         f.last_at && time(f.last_at),
         number(f.cited) + (f.cited_withdrawn ? ` (${number(f.cited_withdrawn)} withdrawn)` : ""),
       ],
@@ -59,6 +79,10 @@ const orders = [
 const states = [
   ["", "Shown"],
   ["true", "Left out"],
+];
+const duplicates = [
+  ["", "Apart"],
+  ["true", "Joined"],
 ];
 const ages = [
   ["", "Any time"],
@@ -93,6 +117,7 @@ const filters = (query) =>
     choice("Nodes", "nodes", atLeast, query),
     choice("Last seen", "hours", ages, query),
     choice("Resolved", "open", states, query),
+    choice("Duplicates", "joined", duplicates, query),
     html(
       "label",
       {},
@@ -158,6 +183,7 @@ export async function findingsView(api, query) {
     min_nodes: whole(query.nodes, "The least number of nodes"),
     since: hours > 0 && new Date(Math.max(Date.now() - session.clockAhead - hours * 3_600_000, 0)).toISOString(),
     open: query.open && "true",
+    joined: query.joined && "true",
     after,
   };
   const page = await fullPage(api, { q, ...narrowed, sort: !order && "count" });
@@ -177,7 +203,7 @@ export async function findingsView(api, query) {
     ),
     glossary(Boolean(query.open)),
     page.findings.length > 0
-      ? findingTable(page.findings, Boolean(query.open))
+      ? findingTable(page.findings, Boolean(query.open), Boolean(query.joined))
       : html("p", { class: "card empty" }, q || filtered || page.next ? nothing : "This node holds no findings yet."),
     pager("", query, page.next),
   ];

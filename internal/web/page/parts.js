@@ -82,11 +82,12 @@ export const resolvedMark = (f) =>
 /** @type {(text: string) => string} */
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 
-/** What a finding or claim says of its subject. @param {{verdict: string, body: string, withheld?: boolean}} s */
-export const statement = (s) =>
-  s.verdict
-    ? html("span", { class: "verdict" }, quoted(s.verdict))
-    : html("span", { class: "says" }, s.withheld ? withheld() : excerpt(s.body, 140));
+/** What a finding or claim says of its subject. @param {{verdict: string, body: string, withheld?: boolean, same_as?: string}} s */
+export function statement(s) {
+  if (s.verdict) return html("span", { class: "verdict" }, quoted(s.verdict));
+  if (s.same_as) return html("span", { class: "says" }, "same as ", quoted(s.same_as, 140));
+  return html("span", { class: "says" }, s.withheld ? withheld() : excerpt(s.body, 140));
+}
 
 /** It shows the start of the id, which is enough for the search box. @type {(id: string) => Child} */
 export const claimLink = (id) => html("a", { class: "id", href: route("claim", { id }), title: id }, id.slice(0, 21));

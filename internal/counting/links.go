@@ -1,0 +1,47 @@
+package counting
+
+// A link says that two subjects are one bug. Subjects that holding links connect are a group, and the group's findings
+// with one verdict are reckoned as one. An origin or a run then counts once, and the latest resolve is that of them all.
+// Only what withdraws a claim stays within its own finding, which Claim.Member tells.
+
+// MostJoined is the most subjects of a group that is joined.
+const MostJoined = 256
+
+// Curator reports whether an enrolment's word alone makes a link hold.
+func (c *Census) Curator(enrolment uint32) bool { return c.members[enrolment].Curator }
+
+// Holds reports whether a link with these claims has standing witnesses on two nodes, or a curator's standing claim.
+func (r *Reckoning) Holds() bool { return r.numbers.Nodes > 1 || len(r.Curated()) > 0 }
+
+// Curated returns the standing claims of curators.
+func (r *Reckoning) Curated() (claims []*Claim) {
+	for i := range r.states {
+		if r.states[i].fate == Stands && r.census.Curator(r.claims[i].Enrolment) {
+			claims = append(claims, &r.claims[i])
+		}
+	}
+	return claims
+}
+
+// bars is an origin's latest retraction of each sort in one finding, or None.
+type bars struct{ byID, timed int32 }
+
+type originInMember struct {
+	origin *origin
+	member uint8
+}
+
+// barsOf returns those of a claim's origin and finding.
+func (r *Reckoning) barsOf(i int32) *bars {
+	key := originInMember{r.originOf(i), r.claims[i].Member}
+	if key.member == 0 {
+		return &key.origin.bars
+	}
+	if r.memberBars == nil {
+		r.memberBars = map[originInMember]*bars{}
+	}
+	if r.memberBars[key] == nil {
+		r.memberBars[key] = &bars{None, None}
+	}
+	return r.memberBars[key]
+}

@@ -1,0 +1,208 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// joint is the findings that make one statement of a group's subjects, oldest first. There are at least two.
+type joint struct {
+	parts  []part
+	groups [2]*Group // once they have been reckoned, without FirstAt and LastAt and with them
+}
+
+// part is one of those, as it stands in the view.
+type part struct {
+	*Stage
+	id      claim.FindingID
+	subject string
+	born    uint64
+}
+
+// statementIn is a verdict, or else a body, and some subjects of which it may be said.
+type statementIn struct {
+	subjects      *Connected
+	verdict, body string
+}
+
+// statementOf takes a finding that is described, and finds its body even if that is withheld.
+func (v *View) statementOf(f *Finding, number uint64, subjects *Connected) (statementIn, error) {
+	if !f.Withheld {
+		return statementIn{subjects, f.Verdict, f.Body}, nil
+	}
+	speaker, err := v.speakerOf(number)
+	return statementIn{subjects, "", speaker.Body}, err
+}
+
+// partsOf returns the findings that make a statement, by number. The caller must not change them.
+func (v *View) partsOf(in statementIn) ([]part, error) {
+	parts, known := v.parts[in]
+	if known {
+		return parts, nil
+	}
+	for _, subject := range in.subjects.Subjects {
+		id := claim.FindingOf(subject, in.verdict, in.body)
+		number, found, err := v.Index.Find(&id)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			continue
+		}
+		s, err := v.Latest(number)
+		if err != nil {
+			return nil, err
+		}
+		born, err := v.Index.BornAt(number, &s.Head, tally.Epoch(v.Head.Claims, v.Dropped))
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part{&s, id, subject, born})
+	}
+	slices.SortFunc(parts, byNumber)
+	v.parts = withRoom(v.parts)
+	v.parts[in] = parts
+	return parts, nil
+}
+
+func byNumber(a, b part) int { return cmp.Compare(a.Number, b.Number) }
+
+// withRoom returns a reader's memo, or a new one if that is full.
+func withRoom[V any](memo map[statementIn]V) map[statementIn]V {
+	const most = 256
+	if memo == nil || len(memo) == most {
+		return map[statementIn]V{}
+	}
+	return memo
+}
+
+// jointOf returns the joint of a finding that is described, or nil if it is joined with no other.
+func (j *Joining) jointOf(f *Finding, number uint64) (*joint, error) {
+	if f.SameAs != "" {
+		return nil, nil
+	}
+	defer j.v.putCardAside()()
+	subjects, err := j.GroupOf(f.Subject)
+	if err != nil || len(subjects.Subjects) == 1 || subjects.TooMany {
+		return nil, err
+	}
+	in, err := j.v.statementOf(f, number, subjects)
+	if known, ok := j.joints[in]; ok || err != nil {
+		return known, err
+	}
+	parts, err := j.v.partsOf(in)
+	parts = slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.Number >= j.end })
+	for i, epoch := 0, tally.Epoch(j.end, j.v.Dropped); i < len(parts) && err == nil; i++ {
+		if p := &parts[i]; p.Head.Eldest.Since > epoch {
+			p.born, err = j.v.Index.BornAt(p.Number, &p.Head, epoch)
+		}
+	}
+	if err != nil || len(parts) < 2 {
+		return nil, err
+	}
+	slices.SortFunc(parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.born, b.born), bytes.Compare(a.id[:], b.id[:])) })
+	j.joints = withRoom(j.joints)
+	j.joints[in] = &joint{parts: parts}
+	return j.joints[in], nil
+}
+
+// putCardAside has stages read from heads for a while, since a card does not tell a finding's birth.
+func (v *View) putCardAside() (takeBack func()) {
+	card := v.Card
+	v.Card = nil
+	return func() { v.Card = card }
+}
+
+// reckon returns what a joint's claims come to, taken as one finding's.
+func (j *Joining) reckon(of *joint, span bool) (*Group, error) {
+	if known := of.groups[Bit(span)]; known != nil {
+		return known, nil
+	}
+	g := &Group{Members: make([]claim.FindingID, len(of.parts))}
+	for i, p := range of.parts {
+		g.Members[i] = p.id
+	}
+	err := j.v.withJointDossier(slices.SortedFunc(slices.Values(of.parts), byNumber), func(d *Dossier) error {
+		n := d.below(j.end)
+		r, err := d.reckon(j.v, &Stage{End: j.end}, n, j.census, span)
+		if err != nil {
+			return err
+		}
+		g.Numbers.Take(r.Before(j.end), d, j.census)
+		if span {
+			g.Numbers.FirstAt, g.Numbers.LastAt = r.span()
+		}
+		cited, err := d.citing.beneath(j.v, d.Claims[:n], d.citing.revokedDerivers(d.Claims, j.census))
+		g.Numbers.Cited = j.census.Count(cited)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	of.groups[Bit(span)] = g
+	return g, nil
+}
+
+// withJointDossier calls fn with one dossier of the steps of several findings, which are in order of number.
+// It is kept among the others, under a hash of those numbers that is above any seq. A reader takes its lock before theirs.
+func (v *View) withJointDossier(parts []part, fn func(*Dossier) error) error {
+	numbers, claims := slices.Clone(v.opening), uint64(0)
+	for _, p := range parts {
+		numbers, claims = binary.AppendUvarint(numbers, p.Number), claims+p.Head.Claims-p.Head.Relays
+	}
+	d, key, keep := new(Dossier), xxhash.Sum64(numbers)|1<<63, claims >= leastKeptSteps
+	if keep {
+		v.dossiers.forgetStale(v.Tip)
+		d = v.dossiers.get(key, v.Dropped+1)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.merge(v, parts)
+	if err == nil {
+		err = fn(d)
+	}
+	if keep {
+		d.size.Store(int64(d.bytes()))
+		v.dossiers.weigh(key)
+	}
+	return err
+}
+
+// merge is load for a joint dossier.
+func (d *Dossier) merge(v *View, parts []part) error {
+	var added []counting.Claim
+	for i, p := range parts {
+		if p.Head.LastStep < d.next {
+			continue
+		}
+		err := v.WithDossier(p.Stage, func(own *Dossier, n int) error {
+			for _, c := range own.Claims[min(own.below(d.next), n):n] {
+				c.Member = uint8(i)
+				c.Run, c.Report, c.Key = d.runs.adopt(&own.runs, c.Run), d.runs.adopt(&own.runs, c.Report), d.runs.adopt(&own.runs, c.Key)
+				added = append(added, c)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(added, func(a, b counting.Claim) int { return cmp.Compare(a.Seq, b.Seq) })
+	d.Claims, d.next = append(d.Claims, added...), max(d.next, v.Head.Claims)
+	return nil
+}
+
+// adopt returns the number here of a name that is numbered elsewhere.
+func (n *runNames) adopt(from *runNames, number uint32) uint32 {
+	if number == 0 {
+		return 0
+	}
+	return n.of(from.names[number-1].digest)
+}
