@@ -11,16 +11,21 @@ const MostJoined = 256
 func (c *Census) Curator(enrolment uint32) bool { return c.members[enrolment].Curator }
 
 // Holds reports whether a link with these claims has standing witnesses on two nodes, or a curator's standing claim.
-func (r *Reckoning) Holds() bool { return r.numbers.Nodes > 1 || len(r.Curated()) > 0 }
-
-// Curated returns the standing claims of curators.
-func (r *Reckoning) Curated() (claims []*Claim) {
-	for i := range r.states {
-		if r.states[i].fate == Stands && r.census.Curator(r.claims[i].Enrolment) {
-			claims = append(claims, &r.claims[i])
-		}
+func (r *Reckoning) Holds() bool {
+	holds := r.numbers.Nodes > 1
+	for i := 0; i < len(r.states) && !holds; i++ {
+		holds = r.isCurated(i)
 	}
-	return claims
+	return holds
+}
+
+func (r *Reckoning) isCurated(i int) bool {
+	return r.states[i].fate == Stands && r.census.Curator(r.claims[i].Enrolment)
+}
+
+// Curators is Witnesses for the claims that were signed as a curator.
+func (r *Reckoning) Curators(order Order) map[uint32]uint64 {
+	return r.firstOfEach(r.isCurated, order)
 }
 
 // bars is an origin's latest retraction of each sort in one finding, or None.

@@ -20,15 +20,20 @@ func (r *Reckoning) SeenSince(order Order) map[uint32]uint64 {
 	if r.numbers.Resolve == None || r.numbers.Open == 0 {
 		return nil
 	}
-	latest, seqs := map[uint32]*Claim{}, map[uint32]uint64{}
+	return r.firstOfEach(func(i int) bool { return r.states[i].open }, func(a, b *Claim) int { return order(b, a) })
+}
+
+// firstOfEach returns the seq of each origin's first claim in some order, among those that are wanted.
+func (r *Reckoning) firstOfEach(wanted func(i int) bool, order Order) map[uint32]uint64 {
+	first, seqs := map[uint32]*Claim{}, map[uint32]uint64{}
 	for i := range r.states {
-		if !r.states[i].open {
+		if !wanted(i) {
 			continue
 		}
 		c := &r.claims[i]
 		origin := r.census.Origin(c.Enrolment)
-		if latest[origin] == nil || order(c, latest[origin]) > 0 {
-			latest[origin], seqs[origin] = c, c.Seq
+		if first[origin] == nil || order(c, first[origin]) < 0 {
+			first[origin], seqs[origin] = c, c.Seq
 		}
 	}
 	return seqs

@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -37,4 +39,24 @@ func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
 	}
 	f, err := s.v.Numbers(&at, s.v.Census, false)
 	return f.Count >= count, err
+}
+
+// EachAbout calls fn, newest first, for the findings of a subject that are no links, until it returns false. Some may be dead.
+func (s *Survey) EachAbout(subject string, fn func(finding uint64) bool) error {
+	isLink := map[uint64]bool{}
+	linkErr := s.EachLink(subject, false, func(l tally.Link) bool {
+		isLink[l.Finding] = true
+		return true
+	})
+	err := s.EachCard(tally.Filed(subject), math.MaxUint64, 1, nil, func(c *tally.Card) bool { return isLink[c.Finding] || fn(c.Finding) })
+	return cmp.Or(linkErr, err)
+}
+
+// TopicOfRow returns that of a claim's finding.
+func (s *Survey) TopicOfRow(r *tally.Row) (tally.Topic, error) {
+	if r.Starts() {
+		return r.Topic(), nil
+	}
+	h, err := s.Head(r.Finding)
+	return h.Topic, err
 }

@@ -59,6 +59,12 @@ func (w *world) heldBy(s *Store) claimSet {
 	return held
 }
 
+// keepOnly has the world forget all its other claims.
+func (w *world) keepOnly(held claimSet) {
+	w.claims = slices.DeleteFunc(slices.Clone(w.claims), func(m *made) bool { return !held[m] })
+	maps.DeleteFunc(w.byID, func(_ claim.ID, m *made) bool { return !held[m] })
+}
+
 // bringBack returns a few of the claims that have gone with their ancestors, as a restore, an old disk or a heal brings them.
 func (w *world) bringBack(gone []*made) []*made {
 	some := claimSet{}
@@ -90,8 +96,7 @@ func (w *world) judgeFarCollection(s *Store, sweep Sweep, held claimSet) (gone [
 		}
 	}
 	w.equal("the held claims, with their ancestors", len(withAncestors(maps.Clone(held))), len(held))
-	w.claims = slices.DeleteFunc(slices.Clone(w.claims), func(m *made) bool { return !held[m] })
-	maps.DeleteFunc(w.byID, func(_ claim.ID, m *made) bool { return !held[m] })
+	w.keepOnly(held)
 	after, witnesses := w.oracle(w.claims), int(sweep.Policy.KeptWitnesses())
 	for id, is := range after.findings {
 		was := before.findings[id]

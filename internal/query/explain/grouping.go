@@ -120,9 +120,8 @@ func joinersOf(v *query.View, link *query.Finding) (by []Joiner, size int, err e
 	curated := map[uint32]bool{}
 	err = v.WithReckoning(&s, v.Census, func(_ *query.Dossier, r *query.Reckoning) (err error) {
 		seqs = r.Witnesses()
-		for _, c := range slices.Backward(slices.SortedFunc(slices.Values(r.Curated()), v.Order(&err))) {
-			origin := v.Census.Origin(c.Enrolment)
-			seqs[origin], curated[origin] = c.Seq, true
+		for origin, seq := range r.Curators(v.Order(&err)) {
+			seqs[origin], curated[origin] = seq, true
 		}
 		return err
 	})

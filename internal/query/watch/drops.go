@@ -120,6 +120,9 @@ func (w *Watch) crossDrop(ctx context.Context, b *batch) error {
 			if idle {
 				w.at.scan, w.at.below = scanOfDrop, after.Whole
 			}
+			if idle && w.joins(before) { // a group may pass to a finding that has lost nothing
+				w.at.below = w.at.Claims
+			}
 			return err
 		} else if w.at.Mark != before.Head { // the position is within another drop, which a crash undid
 			return query.ErrGone

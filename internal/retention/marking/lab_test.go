@@ -30,6 +30,9 @@ type lab struct {
 	keepCount    int
 	// reach refuses what rests on an old claim, and calm lets only one retraction in 25 through.
 	reach, calm bool
+	// links makes some claims links, and linksGone counts those that held and were dropped.
+	links     bool
+	linksGone int
 	// ended is the findings that have been dropped whole.
 	ended map[uint64]bool
 	drops int
@@ -69,6 +72,7 @@ func (l *lab) publish() {
 			return
 		}
 	}
+	l.relink(b)
 	b.clock = b.at
 	if b.at < l.horizon || l.reach && b.kind != claim.Retract && b.restsBefore(l.horizon) {
 		return
@@ -150,6 +154,7 @@ func (l *lab) remove(doomed *seqset.Set) (was map[uint64][]*block, touched map[u
 			l.Fatal("a claim is held without its parent")
 		}
 	}
+	l.judgeLinks(was)
 	return was, touched
 }
 

@@ -15,6 +15,7 @@ import (
 // Claims is a node's claims at one moment. Of a row, marking reads the seq, which is above its parents', the kind, the signer, the
 // at, and the finding, whose number does not change and is above none of its claims' seqs.
 type Claims interface {
+	Linking
 	// Claims returns a seq above every claim's.
 	Claims() uint64
 	// EachBack calls fn for the claims, last first, until it returns false. It may pass over one whose
@@ -51,7 +52,8 @@ type Claims interface {
 //     when another node marked;
 //   - the claims with a key that a void covers, unless they are revoked or it covers more than mostOfAVoid old ones;
 //   - the parents of a claim that stays;
-//   - the deciders of a finding of which any claim stays.
+//   - the deciders of a finding of which any claim stays;
+//   - the witnesses of a link that holds, if a claim about either of its subjects stays.
 //
 // Far says what differs for the oldest. Call Start, and then Follow with each later moment. What is Doomed only shrinks.
 type Marking struct {
@@ -74,7 +76,8 @@ type Marking struct {
 	keyed       seqset.Set
 	withdrawals uint64
 
-	far far
+	far   far
+	links links
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
@@ -99,7 +102,10 @@ func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCoun
 	if err := m.keepPinnedRelays(ctx, claims); err != nil {
 		return m, err
 	}
-	return m, m.startFar(ctx, claims)
+	if err := m.startFar(ctx, claims); err != nil {
+		return m, err
+	}
+	return m, m.startLinks(ctx, claims)
 }
 
 // keepPinnedRelays is needed since the sweep passes the relays of a finding before it proves to be pinned.
@@ -121,6 +127,9 @@ func (m *Marking) reprieve(seq uint64) bool {
 	doomed := m.Doomed.Remove(seq)
 	if doomed && m.far.losing.Len() > 0 {
 		m.far.kept = append(m.far.kept, seq)
+	}
+	if doomed && len(m.links.old) > 0 {
+		m.links.kept = append(m.links.kept, seq)
 	}
 	return doomed
 }
@@ -169,7 +178,7 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
 		m.end = c.Seq + 1
-		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.pinShaken(claims, c))
+		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.links.greet(claims, c), m.pinShaken(claims, c))
 	})
 	for err == nil && m.unchecked.Len() > 0 {
 		finding := m.unchecked.Max()
@@ -193,17 +202,22 @@ func (m *Marking) KeepsTooMuch() bool { return m.fallen }
 
 // Reconsider has the next Follow allow for new voids and revocations. They can raise a finding's count or change
 // its deciders only if it has several steps, so that is far less work than another Start.
-func (m *Marking) Reconsider() { m.unchecked, m.far.due = *m.several.Clone(), *m.far.staying.Clone() }
+func (m *Marking) Reconsider() {
+	m.unchecked, m.far.due = *m.several.Clone(), *m.far.staying.Clone()
+	m.links.reconsider()
+}
 
 // finishWork applies every rule by which one claim keeps another, until they keep no more.
 func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {
-	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0 || m.far.hasWork()) {
+	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0 || m.far.hasWork() || m.links.hasWork()) {
 		if last := len(m.children) - 1; last >= 0 {
 			seq := m.children[last]
 			m.children = m.children[:last]
 			err = m.keepParents(claims, seq)
-		} else if len(m.undecided) == 0 {
+		} else if len(m.undecided) == 0 && m.far.hasWork() {
 			err = m.workFar(claims)
+		} else if len(m.undecided) == 0 {
+			err = m.workLinks(claims)
 		} else {
 			finding := m.undecided[len(m.undecided)-1]
 			m.undecided = m.undecided[:len(m.undecided)-1]
