@@ -102,7 +102,7 @@ func (d *Dealer) backlogOf(v *query.View, f Filter, now time.Time) (*backlog, er
 	})
 	b := d.backlogs[f]
 	if b == nil {
-		b = &backlog{want: f.Want, wording: query.NewWording("", f.Prefix, f.Verdict), candidates: map[uint64]*candidate{}}
+		b = &backlog{want: f.Want, wording: query.NewWording("", f.Prefix, f.Verdict, false), candidates: map[uint64]*candidate{}}
 		b.restart(v)
 		d.backlogs[f] = b
 	}
