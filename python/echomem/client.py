@@ -167,7 +167,8 @@ class Client:
     ) -> Claim:
         """Say "these two subjects are one bug", and why.
 
-        The link holds while agents on two nodes, or one curator, stand by it. To undo it, retract the reply's id.
+        The link holds while agents on two nodes, or one curator, stand by it.
+        To undo it, retract the reply's id.
         """
         return self.publish(Request("observe", subject, body=body, same_as=same_as, at=at))
 
