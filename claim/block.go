@@ -53,6 +53,7 @@ func (id ID) SignedMessage() []byte {
 }
 
 // Seal normalises, validates, encodes and signs a claim. Its errors are *FieldError.
+// With no key, it leaves the signing of the id's SignedMessage to its caller.
 func Seal(c Claim, key *sig.PrivateKey) (Block, ID, error) {
 	if err := c.checkText(); err != nil {
 		return Block{}, ID{}, err
@@ -83,15 +84,30 @@ func (c *Claim) seal(key *sig.PrivateKey) (Block, ID, error) {
 	}
 	var payload bytes.Buffer
 	id := c.encodeWithID(&payload)
-	return Block{payload.Bytes(), key.Sign(id.SignedMessage())}, id, nil
+	block := Block{Payload: payload.Bytes()}
+	if key != nil {
+		block.Signature = key.Sign(id.SignedMessage())
+	}
+	return block, id, nil
 }
 
 // ID returns the id of a claim that is valid and in its canonical form, as Decode gives one.
 func (c *Claim) ID() ID { return c.encodeWithID(new(bytes.Buffer)) }
 
 func (c *Claim) encodeWithID(payload *bytes.Buffer) ID {
+	payload.Grow(c.usualSize())
 	c.encode(payload)
 	return MakeID(c.clock(), sha256.Sum256(payload.Bytes()))
+}
+
+// usualSize is a little more than most payloads take, which spares their buffers from growing.
+func (c *Claim) usualSize() int {
+	const fixed, perEvidence = 128, 8
+	size := fixed + len(c.Subject) + len(c.Verdict) + len(c.Body) + len(c.Run) + IDSize*(len(c.Parents)+len(c.About))
+	for _, e := range c.Evidence {
+		size += perEvidence + len(e.URI) + len(e.SHA256)
+	}
+	return size
 }
 
 // sortedSet returns the ids in ascending order without repeats, and leaves its argument as it is.

@@ -25,7 +25,7 @@ func NormalSubject(subject string) string {
 // FormerSpelling returns the other spelling that stored claims may have for a subject, or "" if there is
 // none. Release 0.2.0 signed an id in lower case as it was, if the character before it was not ASCII.
 func FormerSpelling(subject string) string {
-	if !strings.ContainsFunc(subject, func(r rune) bool { return r >= utf8.RuneSelf }) || !utf8.ValidString(subject) {
+	if isASCII(subject) || !utf8.ValidString(subject) {
 		return ""
 	}
 	subject = NormalSubject(subject)
@@ -54,15 +54,33 @@ var catalogueID = regexp.MustCompile(`(?:^|[^\p{Lu}\p{Ll}\p{Lt}\pM\p{Nd}])[Cc][V
 
 // mayHoldLowerCaseID spares nearly every subject the regular expression.
 func mayHoldLowerCaseID(s string) bool {
-	for i := 3; i < len(s); i++ {
-		if s[i] == '-' && s[i-3]|0x20 == 'c' && s[i-1]|0x20 == 'e' && s[i-3:i] != "CVE" && s[i-3:i] != "CWE" {
+	for {
+		before, after, found := strings.Cut(s, "-")
+		if !found {
+			return false
+		}
+		if id := before[max(0, len(before)-3):]; len(id) == 3 && id[0]|0x20 == 'c' && id[2]|0x20 == 'e' && id != "CVE" && id != "CWE" {
 			return true
 		}
+		s = after
 	}
-	return false
+}
+
+func isASCII(text string) bool {
+	var all byte
+	for ; len(text) >= 8; text = text[8:] {
+		all |= text[0] | text[1] | text[2] | text[3] | text[4] | text[5] | text[6] | text[7]
+	}
+	for i := range len(text) {
+		all |= text[i]
+	}
+	return all < utf8.RuneSelf
 }
 
 func plain(text string) string {
+	if isASCII(text) {
+		return strings.TrimSpace(text)
+	}
 	return norm.NFC.String(strings.TrimSpace(strings.Map(plainRune, text)))
 }
 

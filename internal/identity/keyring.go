@@ -98,16 +98,17 @@ func (k *Keyring) HoldsToken(text string) bool {
 	if token := k.operatorToken.Load(); token != nil && strings.Contains(text, *token) {
 		return true
 	}
-	byToken, run := *k.byToken.Load(), 0
-	for i := range len(text) {
-		if c := text[i]; c-'A' > 'Z'-'A' && c-'2' > '7'-'2' {
-			run = 0
-		} else {
-			run++
-			if run >= tokenLength && byToken[sha256.Sum256([]byte(text[i+1-tokenLength:i+1]))] != nil {
-				return true
-			}
+	byToken := *k.byToken.Load()
+	for len(text) >= tokenLength {
+		// Looking from the end, most text is passed over a token's length at a time.
+		last := tokenLength - 1
+		for last >= 0 && (text[last]-'A' <= 'Z'-'A' || text[last]-'2' <= '7'-'2') {
+			last--
 		}
+		if last < 0 && byToken[sha256.Sum256([]byte(text[:tokenLength]))] != nil {
+			return true
+		}
+		text = text[max(last, 0)+1:]
 	}
 	return false
 }

@@ -50,10 +50,10 @@ func limitMemory(bytes int64) {
 	}
 }
 
-// A node that allocates faster than hurriedRate, as in catching up, would be collecting
-// all the time. It may hold half a second's worth of the excess in place of its share, up to mostInAHurry.
+// A node that allocates faster than hurriedRate, as in catching up or with thousands of publishes a second, would be collecting
+// all the time. It may hold a second's worth of the excess in place of its share, up to mostInAHurry.
 // That takes no heap past hurriedHeap, which with the runtime's own memory is well within a node's 256 MiB.
-const hurriedRate, mostInAHurry, hurriedHeap = 64 << 20, 64 << 20, 176 << 20
+const hurriedRate, mostInAHurry, hurriedHeap = 32 << 20, 64 << 20, 176 << 20
 
 // A goal is a share of what is live, and under a flood the next is set late. One that was meant for
 // a small heap would then multiply a large one, so the runtime also has a soft limit, of at least leastLimit.

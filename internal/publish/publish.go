@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/pack"
@@ -24,6 +25,9 @@ const ConfirmDeadline = 2 * time.Second
 
 // MostKept is the most memory that a claim which inherits its text, or is pending in a batch, may take and still be kept in its Outcome.
 const MostKept = 8 << 10
+
+// mostKeptBlock bounds an Outcome's Block, so that a batch keeps 4 MiB of them at most.
+const mostKeptBlock = 4 << 10
 
 // Mesh gets second copies. *mesh.Mesh is one.
 type Mesh interface {
@@ -108,8 +112,11 @@ type Outcome struct {
 	Claim *query.Resolved
 	// Missing is the parents that it waited for then.
 	Missing []claim.ID
+	// Block is kept for a batch's small accepted claims, so that its reply need not read them back.
+	Block claim.Block
 
 	block     claim.Block
+	key       *sig.PrivateKey
 	frame     *pack.Frame     // that it was packed into, if any
 	finding   claim.FindingID // in which it makes or withdraws a statement, if that is known
 	kind      claim.Kind
@@ -182,6 +189,7 @@ func (p *Publisher) publishSingle(ctx context.Context, o *Outcome) error {
 
 // ingest gives the store the sealed claims of a group, and returns those that it takes.
 func (p *Publisher) ingest(r *Request, group []*Outcome) ([]*Outcome, error) {
+	signAll(group)
 	sealed, blocks, ids := make([]*Outcome, 0, len(group)), make([]claim.Block, 0, len(group)), make([]claim.ID, 0, len(group))
 	for _, o := range group {
 		if o.Err == nil {
@@ -221,6 +229,9 @@ func (p *Publisher) classify(o *Outcome, result *store.Result) error {
 		return &RefusedError{result.Err, result.Missing}
 	}
 	if result.Status != store.Pending && !o.single {
+		if result.Status == store.Accepted && cap(o.block.Payload) <= mostKeptBlock {
+			o.Block = o.block
+		}
 		return nil
 	}
 	inherits := !o.kind.States()

@@ -81,7 +81,10 @@ func newSealer(ctx context.Context, p *Publisher, r Request) *sealer {
 
 // seal adds an outcome with a block, or with the error for which the draft is refused.
 func (s *sealer) seal(r Draft) error {
-	p := &Outcome{Err: r.Err, single: s.earlier == nil}
+	p := &Outcome{Err: r.Err, single: s.earlier == nil, key: s.agent.Key}
+	if n := len(s.all); n > 0 && n%signedTogether == 0 {
+		signAll(s.all[n-signedTogether:])
+	}
 	s.all = append(s.all, p)
 	if p.Err == nil {
 		p.Err = s.sealInto(p, &r)
@@ -108,7 +111,7 @@ func (s *sealer) seal(r Draft) error {
 	return nil
 }
 
-// sealInto checks and signs a draft, and fills in p.
+// sealInto checks and encodes a draft, and fills in p. The signature is left to signAll.
 func (s *sealer) sealInto(p *Outcome, r *Draft) error {
 	r.older = s.Registry.View().Level() < Version6Level
 	if err := s.retime(r); err != nil {
@@ -184,7 +187,7 @@ func (s *sealer) sign(p *Outcome, r *Draft) (err error) {
 		}
 		seal = claim.SealAsSpelt
 	}
-	if p.block, p.ID, err = seal(c, s.agent.Key); err != nil {
+	if p.block, p.ID, err = seal(c, nil); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.checkEvidence(&c, r.Finding != nil), s.checkCitations(&c), s.checkHorizon(&c)); err != nil {

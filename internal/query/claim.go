@@ -67,21 +67,22 @@ func (r *Resolved) Memory() int { return len(r.Block.Payload) + r.SourceBytes }
 //
 // A pending claim has a missing parent, unless the store cannot write: one that
 // only waits for its turn to be released is waited for.
-func (q *Queries) Claim(id claim.ID) (Resolved, error) { return q.claim(id, nil) }
+func (q *Queries) Claim(id claim.ID) (Resolved, error) { return q.claim(id, claim.Block{}, nil) }
 
 // ReaderOf returns Claim for some ids that are about to be read in any order. Their findings may not all fit
-// in memory, so it first works out which of them are copies, a finding at a time.
-func (q *Queries) ReaderOf(ids []claim.ID) func(claim.ID) (Resolved, error) {
+// in memory, so it first works out which of them are copies, a finding at a time. A caller that has
+// a claim's block passes it, and it is then not read from the log.
+func (q *Queries) ReaderOf(ids []claim.ID) func(claim.ID, claim.Block) (Resolved, error) {
 	judged, _ := Answer(context.Background(), q, func(v *View) (map[claim.ID]judgement, error) { return v.judgeRuns(ids) })
-	return func(id claim.ID) (Resolved, error) { return q.claim(id, judged) } // which meets any error again
+	return func(id claim.ID, block claim.Block) (Resolved, error) { return q.claim(id, block, judged) } // which meets any error again
 }
 
-func (q *Queries) claim(id claim.ID, judged map[claim.ID]judgement) (r Resolved, err error) {
+func (q *Queries) claim(id claim.ID, block claim.Block, judged map[claim.ID]judgement) (r Resolved, err error) {
 	for {
 		var stale <-chan struct{}
 		err = q.Read(context.Background(), func(v *View) (err error) {
 			stale, v.judged = v.Stale, judged
-			r, err = v.lookUp(&id)
+			r, err = v.lookUp(&id, block)
 			return err
 		})
 		if err != nil || !r.Pending || len(r.Missing) > 0 || q.Source.Unwritable() != nil {
@@ -91,13 +92,16 @@ func (q *Queries) claim(id claim.ID, judged map[claim.ID]judgement) (r Resolved,
 	}
 }
 
-func (v *View) lookUp(id *claim.ID) (Resolved, error) {
+func (v *View) lookUp(id *claim.ID, block claim.Block) (Resolved, error) {
 	seq, held, err := v.SeqOf(id)
 	if err != nil {
 		return Resolved{}, err
 	}
 	if !held {
 		return v.pending(id)
+	}
+	if block.Payload != nil {
+		return v.resolveBlock(seq, *id, block)
 	}
 	r, err := v.Resolve(seq)
 	if err == nil && r.ID != *id {

@@ -68,7 +68,8 @@ func (s *Store) Agents() (agents []query.AgentStats, err error) { return s.reads
 func (s *Store) Claim(id claim.ID) (query.Resolved, error) { return s.reads().Claim(id) }
 
 func (s *Store) ReaderOf(ids []claim.ID) func(claim.ID) (query.Resolved, error) {
-	return s.reads().ReaderOf(ids)
+	read := s.reads().ReaderOf(ids)
+	return func(id claim.ID) (query.Resolved, error) { return read(id, claim.Block{}) }
 }
 
 func (s *Store) Claims(ctx context.Context, q query.ClaimQuery) (claims []query.Resolved, next string, err error) {

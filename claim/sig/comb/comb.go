@@ -3,7 +3,7 @@
 // Each lane works out sB - kA for one signature, and compares its encoding with R. There is no batch equation, so
 // one signature's verdict never depends on another's. A signature that passes meets the cofactored equation of
 // RFC 8032 with canonical A, R and S. Some crafted ones meet it and do not pass, so the package only says yes: its
-// caller must put the rest to a complete verifier. Nothing here runs in constant time, or sees a secret.
+// caller must put the rest to a complete verifier. Only MultiplyBase, which is for signing, runs in constant time.
 //
 // Call nothing unless Available.
 package comb

@@ -14,15 +14,10 @@ func (d *digits) at(column int) *byte { return &d[column/8][column%8] }
 // order is that of the base point.
 var order = number{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 
-// spread moves bit i of its index to the low bit of byte i.
-var spread = func() (table [256]uint64) {
-	for b := range table {
-		for i := range 8 {
-			table[b] |= uint64(b>>i&1) << (8 * i)
-		}
-	}
-	return table
-}()
+// spread moves bit i to the low bit of byte i. It uses no table, since the bits may be secret.
+func spread(b byte) uint64 {
+	return (uint64(b&0x7f)*0x0002040810204081 | uint64(b)<<49) & 0x0101010101010101
+}
 
 // set writes one lane's digits for a scalar below seven times the order. An even one has the order added. That changes the
 // multiple by a point of small order at most, which the cofactored equation ignores.
@@ -45,8 +40,8 @@ func (d *digits) set(lane int, s shape, k number) {
 	for at := 0; at < s.columns; at += 8 {
 		var word uint64
 		for tooth := s.teeth - 2; tooth >= 0; tooth-- {
-			word = word<<1 | spread[byte(rows[tooth]>>(at&63))]
+			word = word<<1 | spread(byte(rows[tooth]>>(at&63)))
 		}
-		binary.LittleEndian.PutUint64(d[at/8][8*lane:], word|spread[byte(negative>>(at&63))]<<7)
+		binary.LittleEndian.PutUint64(d[at/8][8*lane:], word|spread(byte(negative>>(at&63)))<<7)
 	}
 }

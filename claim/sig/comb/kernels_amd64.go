@@ -44,6 +44,11 @@ func beginDouble(p *point, used int)
 //go:noescape
 func beginAdd(p *point, tables *[lanes]*entry, digits *byte, mask uint64, used int)
 
+// beginAddSecret is beginAdd for one table and secret digits. It reads every entry, and needs IFMA.
+//
+//go:noescape
+func beginAddSecret(p *point, table *secretPart, digits *byte)
+
 // finish does the second half of a doubling or an addition. Only an addition needs t.
 //
 //go:noescape

@@ -44,12 +44,14 @@ var Sizes = []*Size{
 
 func newSize(key shape) *Size {
 	base := shape{8, 32, key.steps}
-	return &Size{key, base, sync.OnceValue(func() []entry {
-		p, table := identity, make([]entry, base.parts()*base.entries())
-		p.decode(0, edwards25519.NewGeneratorPoint().Bytes())
-		base.fill([lanes][]entry{table}, p, make([]point, base.scratch()))
-		return table
-	})}
+	return &Size{key, base, sync.OnceValue(base.baseTable)}
+}
+
+func (s shape) baseTable() []entry {
+	p, table := identity, make([]entry, s.parts()*s.entries())
+	p.decode(0, edwards25519.NewGeneratorPoint().Bytes())
+	s.fill([lanes][]entry{table}, p, make([]point, s.scratch()))
+	return table
 }
 
 // Bytes returns the length of a key's Table.

@@ -34,8 +34,8 @@ func beginDouble(p point) {
 }
 
 // beginAdd adds a table's entry. The negative of an entry has its first two numbers swapped, and negates the product with its third.
-func beginAdd(p point, entries lanes, negative reg.Register) {
-	first, second := entries.load(0), entries.load(1)
+func beginAdd(p point, entry func(number int) words, negative reg.Register) {
+	first, second := entry(0), entry(1)
 	var sum, difference words
 	for i := range first {
 		sum[i], difference[i] = choose(negative, second[i], first[i]), choose(negative, first[i], second[i])
@@ -47,7 +47,7 @@ func beginAdd(p point, entries lanes, negative reg.Register) {
 
 	t := p.t.load()
 	opposite := t.negated()
-	c := eachLimb(func(i int) limb { return choose(negative, opposite[i], t[i]) }).carry().times(entries.load(2).unpack())
+	c := eachLimb(func(i int) limb { return choose(negative, opposite[i], t[i]) }).carry().times(entry(2).unpack())
 	z := p.z.load()
 	d := z.plus(z)
 	p.f.store(d.minus(c).carry())
@@ -97,12 +97,27 @@ func addressEntries(tables, digits operand.Mem, mask reg.Register, width int) (e
 }
 
 // load transposes one number of each lane's entry.
-func (entries lanes) load(number int) (w words) {
+func (entries lanes) load(number int) words {
 	var from []operand.Mem
 	for _, entry := range entries {
 		from = append(from, entry.Offset(number*numberBytes))
 	}
-	for i, r := range cpu.transpose(from) {
+	return wordsOf(cpu.transpose(from))
+}
+
+// chooseSecretly loads one number of all 16 entries, and then picks in registers by the low four bits of each lane's digit.
+func chooseSecretly(table, digits operand.Mem, number int) words {
+	var chosen [4]reg.VecVirtual
+	for i := range chosen {
+		row := table.Offset((len(chosen)*number + i) * 2 * limbBytes)
+		chosen[i] = load(digits)
+		asm.VPERMI2Q(load(row.Offset(limbBytes)), load(row), chosen[i])
+	}
+	return wordsOf(chosen)
+}
+
+func wordsOf(registers [4]reg.VecVirtual) (w words) {
+	for i, r := range registers {
 		w[i] = limb{r, math.MaxUint64}
 	}
 	w[3].most = math.MaxInt64
@@ -127,7 +142,14 @@ func curveKernels() {
 	kernel("beginDouble", "p *byte, used int", func() { beginDouble(pointAt(pointer("p"))) })
 	kernel("beginAdd", "p, tables, digits *byte, mask uint64, used int", func() {
 		entries, negative := findEntries(pointer("tables"), pointer("digits"), parameter("mask"))
-		beginAdd(pointAt(pointer("p")), entries, negative)
+		beginAdd(pointAt(pointer("p")), entries.load, negative)
+	})
+	function("beginAddSecret", "p, table, digits *byte", func() {
+		cpu, firstLane = ifma{}, nil
+		table, digits := pointer("table"), pointer("digits")
+		beginAdd(pointAt(pointer("p")), func(number int) words { return chooseSecretly(table, digits, number) }, cpu.testBit(digits, signBit))
+		asm.VZEROUPPER()
+		asm.RET()
 	})
 	kernel("finish", "p *byte, wantT bool, used int", func() {
 		finish(pointAt(pointer("p")), asm.Load(asm.Param("wantT"), asm.GP8()))

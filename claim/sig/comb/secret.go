@@ -1,0 +1,74 @@
+package comb
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+)
+
+// secretShape has 16 entries in a part, which is as many as one instruction can choose among.
+var secretShape = shape{5, 51, 4}
+
+// secretPart is a part of a table with each word of all its entries side by side.
+type secretPart [3][4][2 * lanes]uint64
+
+var secretTable = sync.OnceValue(func() []secretPart {
+	parts := make([]secretPart, secretShape.parts())
+	for i, e := range secretShape.baseTable() {
+		for n := range e {
+			for word := range e[n] {
+				parts[i/secretShape.entries()][n][word][i%secretShape.entries()] = e[n][word]
+			}
+		}
+	}
+	return parts
+})
+
+// MultiplyBase replaces each scalar, which must be below the order, with the encoding of that multiple of the base point.
+// It reports false, and leaves nothing of use, if a result is off the curve, which takes a fault of the machine.
+//
+// It needs IFMA. The scalars may be secret: no branch and no address depends on them, and all the arithmetic is on integers.
+func (w *Workspace) MultiplyBase(scalars [][32]byte) bool {
+	defer clear(w.baseDigits[:])
+	for some := range slices.Chunk(scalars, sharing*lanes) {
+		points := w.points[:(len(some)+lanes-1)/lanes]
+		for first := 0; first < len(points); first += abreast {
+			w.walkSecrets(points[first:min(first+abreast, len(points))], some[first*lanes:])
+		}
+		makeAffine(points)
+		for g := range points {
+			if sound := points[g].onCurve(); slices.Contains(sound[:], false) {
+				return false
+			}
+		}
+		for i := range some {
+			for at, word := range points[i/lanes].encoding(i % lanes) {
+				binary.LittleEndian.PutUint64(some[i][8*at:], word)
+			}
+		}
+	}
+	return true
+}
+
+func (w *Workspace) walkSecrets(points []point, scalars [][32]byte) {
+	for i := range min(len(scalars), len(points)*lanes) {
+		w.baseDigits[i/lanes].set(i%lanes, secretShape, numberOf(scalars[i][:]))
+	}
+	for g := range points {
+		points[g] = identity
+	}
+	table := secretTable()
+	for step := secretShape.steps - 1; step >= 0; step-- {
+		for column := step; column < secretShape.columns; column += secretShape.steps {
+			for g := range points {
+				beginAddSecret(&points[g], &table[column/secretShape.steps], w.baseDigits[g].at(column))
+			}
+			for g := range points {
+				finish(&points[g], true, lanes)
+			}
+		}
+		for g := 0; g < len(points) && step > 0; g++ {
+			points[g].shift(1)
+		}
+	}
+}
