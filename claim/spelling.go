@@ -16,6 +16,10 @@ func NormalSubject(subject string) string {
 	if !mayHoldLowerCaseID(subject) {
 		return subject
 	}
+	return upperCaseIDs(subject)
+}
+
+func upperCaseIDs(subject string) string {
 	return catalogueID.ReplaceAllStringFunc(subject, func(match string) string {
 		id := len(match) - len("cve-1") // a mark such as ⓐ has an upper case too
 		return match[:id] + strings.ToUpper(match[id:])

@@ -1,8 +1,11 @@
 package claim
 
 import (
+	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 var spellings = map[string]string{
@@ -45,6 +48,19 @@ func FuzzSpellingTwiceChangesNothing(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if once := NormalSubject(text); utf8.ValidString(text) && NormalSubject(once) != once {
 			t.Fatalf("%+q is spelt %+q and then %+q", text, once, NormalSubject(once))
+		}
+	})
+}
+
+func FuzzNoShortcutChangesASpelling(f *testing.F) {
+	for given := range spellings {
+		f.Add(given)
+	}
+	f.Add(" c-e-cwe-1 eight ch\u200b ")
+	f.Fuzz(func(t *testing.T, text string) {
+		want := norm.NFC.String(strings.TrimSpace(strings.Map(plainRune, text)))
+		if got := NormalSubject(text); got != upperCaseIDs(want) {
+			t.Fatalf("%+q is spelt %+q", text, got)
 		}
 	})
 }

@@ -73,7 +73,7 @@ func pace(last pacing) {
 	live, now := float64(max(samples[0].Value.Uint64(), 1)), pacing{at: time.Now(), ceiling: last.ceiling, total: float64(samples[1].Value.Uint64())}
 	now.rate = (last.rate + now.total - last.total) / (1 + now.at.Sub(last.at).Seconds())
 	usual := min(mostGarbage*live, leastGarbage+live/garbageShare)
-	hurried := min(usual, leastGarbage) + min(max(now.rate-hurriedRate, 0)/2, mostInAHurry)
+	hurried := min(usual, leastGarbage) + min(max(now.rate-hurriedRate, 0), mostInAHurry)
 	garbage := max(usual, min(hurried, hurriedHeap-live))
 	debug.SetGCPercent(int(100 * garbage / live))
 	limitMemory(min(last.ceiling, max(leastLimit, int64(2*(live+garbage))+int64(samples[2].Value.Uint64()))))
