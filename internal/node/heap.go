@@ -57,7 +57,8 @@ const hurriedRate, mostInAHurry, hurriedHeap = 32 << 20, 64 << 20, 176 << 20
 
 // A goal is a share of what is live, and under a flood the next is set late. One that was meant for
 // a small heap would then multiply a large one, so the runtime also has a soft limit, of at least leastLimit.
-const leastLimit = 512 << 20
+// In a hurry the share is so large that the limit must be close: hurriedSlack above the goal.
+const leastLimit, hurriedSlack = 512 << 20, 32 << 20
 
 // pacing is how a process has been allocating.
 type pacing struct {
@@ -76,6 +77,11 @@ func pace(last pacing) {
 	hurried := min(usual, leastGarbage) + min(max(now.rate-hurriedRate, 0), mostInAHurry)
 	garbage := max(usual, min(hurried, hurriedHeap-live))
 	debug.SetGCPercent(int(100 * garbage / live))
-	limitMemory(min(last.ceiling, max(leastLimit, int64(2*(live+garbage))+int64(samples[2].Value.Uint64()))))
+	stacks := int64(samples[2].Value.Uint64())
+	limit := max(leastLimit, int64(2*(live+garbage))+stacks)
+	if garbage > usual {
+		limit = int64(live+garbage) + stacks + hurriedSlack
+	}
+	limitMemory(min(last.ceiling, limit))
 	runtime.AddCleanup(new([64]byte), pace, now)
 }
