@@ -66,7 +66,11 @@ func (v *View) eachStarting(prefix string, list tally.Falling, from, floor uint6
 }
 
 // HasJudged reports whether an origin has observed or derived a finding, or any verdict on its subject. It need not stand by that.
+// It is false of a finding that has expired.
 func (v *View) HasJudged(isOrigin func(name string) bool, finding uint64) (judged bool, err error) {
+	if s, err := v.Latest(finding); err != nil || s.Dead {
+		return false, err
+	}
 	if judged, err = v.hasStated(isOrigin, finding); judged || err != nil {
 		return judged, err
 	}

@@ -79,15 +79,17 @@ func (d *Dealer) Deal(ctx context.Context, r Request) (Work, error) {
 			return Work{}, err
 		}
 	}
-	if s.full() {
-		s.Waiting = 0
-	}
 	return s.Work, nil
 }
 
 func (d *Dealer) inTurn(ctx context.Context, s *search) error {
 	defer d.turn.Release(1)
-	return d.queries.Read(ctx, s.round)
+	return d.queries.Read(ctx, func(v *query.View) error {
+		if err := s.round(v); err != nil || !s.done || s.full() {
+			return err
+		}
+		return s.countWaiting()
+	})
 }
 
 const (

@@ -15,6 +15,7 @@ const (
 	rankedInRound, passedInRound = 1024, 16 << 10
 	// Having met mostDeferred that are not its to take at once, a search looks no further.
 	mostDeferred = 4096
+	mostWaiting  = 50
 	// noticeTime is about how long a notice takes. After each headStart, twice as many nodes may take a finding.
 	noticeTime = 1500 * time.Millisecond
 	headStart  = 2 * noticeTime
@@ -33,6 +34,7 @@ type search struct {
 	reached  uint64 // the last finding that it has passed
 	given    map[uint64]bool
 	deferred []option
+	left     []*candidate // to others
 	done     bool
 
 	// These are of the round in hand.
@@ -123,9 +125,8 @@ func (s *search) take(options []option, ended bool) (err error) {
 	if err != nil || !s.done || s.full() {
 		return err
 	}
-	waiting := s.Waiting
-	err = s.takeDeferred()
-	s.done = ended || s.full() || s.Waiting > waiting
+	soon, err := s.takeDeferred()
+	s.done = ended || s.full() || soon
 	return err
 }
 
@@ -192,8 +193,11 @@ func (s *search) gather() (options []option, ended bool, err error) {
 	return options, false, nil
 }
 
-// consider returns a finding as an option, if it is one. It counts as Waiting one that enough others are working on.
+// consider returns a finding as an option, if it is one. It is not if enough others are working on it.
 func (s *search) consider(finding uint64) (o option, free bool, err error) {
+	if own, err := s.startedByAgent(finding); own || err != nil {
+		return o, false, err
+	}
 	if o.candidate, err = s.backlog.examine(s.view, finding); o.candidate == nil {
 		return o, false, err
 	}
@@ -202,8 +206,8 @@ func (s *search) consider(finding uint64) (o option, free bool, err error) {
 		return o, false, err
 	} else if workers >= o.need {
 		o.passedAt = 0
-		_, err = s.wait(o.candidate)
-		return o, false, err
+		s.left = append(s.left, o.candidate)
+		return o, false, nil
 	}
 	own, best := score(o.key, s.dealer.node), int64(0)
 	for _, rival := range s.rivals {
@@ -216,6 +220,19 @@ func (s *search) consider(finding uint64) (o option, free bool, err error) {
 	// A node has a second turn only after all have had one.
 	o.rank, o.lead = o.rank+here*(len(s.rivals)+1), own-best
 	return o, true, nil
+}
+
+// startedByAgent spares a busy reporter the reading of its own findings' claims.
+func (s *search) startedByAgent(finding uint64) (bool, error) {
+	if s.backlog.candidates[finding] != nil || s.view.WasDropped(finding) {
+		return false, nil
+	}
+	first, err := s.view.Index.Row(finding)
+	if err != nil || s.view.Census.Name(first.Signer) != s.Agent {
+		return false, err
+	}
+	s.backlog.agent(s.agent).judged.Add(finding)
+	return true, nil
 }
 
 func score(key uint32, node uint64) int64 {
@@ -245,17 +262,22 @@ func (s *search) workersOn(c *candidate) (workers, here int, err error) {
 	return workers, here, nil
 }
 
-// wait counts a candidate as Waiting, if the agent could take it.
-func (s *search) wait(c *candidate) (counted bool, err error) {
-	judged, err := s.backlog.judged(s.view, c, s.agent)
-	if !judged {
-		s.Waiting++
+// countWaiting counts some of those left to others that the agent could take.
+func (s *search) countWaiting() error {
+	for i := 0; i < len(s.left) && s.Waiting < mostWaiting; i++ {
+		judged, err := s.backlog.judged(s.view, s.left[i], s.agent)
+		if err != nil {
+			return err
+		} else if !judged {
+			s.Waiting++
+		}
 	}
-	return !judged, err
+	return nil
 }
 
 // takeDeferred makes up for a short answer with what others have had the time to take or to finish.
-func (s *search) takeDeferred() error {
+// It reports whether any will soon be due.
+func (s *search) takeDeferred() (soon bool, err error) {
 	deferred := s.deferred
 	s.deferred = nil
 	slices.SortFunc(deferred, option.compare)
@@ -264,16 +286,16 @@ func (s *search) takeDeferred() error {
 		if free && s.isDue(o) {
 			err = s.offer(o.candidate)
 		} else if free {
-			var wanted bool
-			if wanted, err = s.wait(o.candidate); wanted {
-				o.passedAt = cmp.Or(o.passedAt, s.now)
+			var judged bool
+			if judged, err = s.backlog.judged(s.view, o.candidate, s.agent); !judged {
+				o.passedAt, s.left, soon = cmp.Or(o.passedAt, s.now), append(s.left, o.candidate), true
 			}
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return soon, nil
 }
 
 // isDue reports whether the nodes that come before this one have had their head start.
