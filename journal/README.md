@@ -78,6 +78,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The guard against recalled facts](design/recalled-facts.md)
 - [What makes two crashes one finding](design/sanitizer-logs.md) (superseded)
 - [What makes two SARIF results one finding](design/sarif-identity.md)
+- [Sharing out verifications](design/sharing-out-verifications.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
 
@@ -181,6 +182,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A compressed log](design/compressed-log.md) (superseded)
 - [Dictionaries of repeats](design/dictionaries-of-repeats.md)
 - [Flushing the log](design/flushing-the-log.md)
+- [Following citations backwards](design/following-citations-backwards.md)
 - [A full store](design/full-store.md)
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)

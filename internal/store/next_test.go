@@ -23,7 +23,7 @@ func (o *oracle) workFor(agent string, filter next.Filter) map[claim.FindingID]F
 	}
 	work := map[claim.FindingID]Finding{}
 	for id, f := range o.findings {
-		if f.OpenCount > 0 && f.OpenCount < filter.Want && !stated[id] && !subjects[claim.NormalSubject(f.Subject)] &&
+		if f.SameAs == "" && f.OpenCount > 0 && f.OpenCount < filter.Want && !stated[id] && !subjects[claim.NormalSubject(f.Subject)] &&
 			f.matches(FindingQuery{Prefix: filter.Prefix, Verdict: filter.Verdict}) {
 			work[id] = f.Finding
 		}
