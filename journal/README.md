@@ -143,6 +143,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Holding an overload back by the age of the watermarks](design/old-watermarks-in-an-overload.md)
 - [When to leave an uplink, and which to take](design/silent-uplinks.md)
 - [Watermarks under a slewed clock](design/slewed-clocks.md)
+- [Splitting second copies by their jobs](design/splitting-copies.md)
 - [What breaks next: 10,000 nodes](design/ten-thousand-nodes.md)
 - [The pace of waves](design/the-pace-of-waves.md)
 - [The size of the window](design/the-size-of-the-window.md)

@@ -14,7 +14,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/copies/handover"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -196,6 +196,6 @@ func (m *Mesh) HandOverOutside(ctx context.Context, zone string) bool {
 	return false
 }
 
-func (m *Mesh) handOverBeside(ctx context.Context, holders []identity.Node) (r *copies.Request, complete bool) {
-	return m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Handover(now, holders, done) })
+func (m *Mesh) handOverBeside(ctx context.Context, holders []identity.Node) (r *handover.Request, complete bool) {
+	return awaitCopies(ctx, m, nil, func(now time.Duration, done func()) *handover.Request { return m.machine.Handover(now, holders, done) })
 }

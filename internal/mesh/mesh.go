@@ -22,6 +22,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/copies/handover"
 	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/mesh/links"
@@ -218,7 +219,7 @@ func (m *Mesh) Pack(blocks []claim.Block) []pack.Frame { return m.packer.Pack(bl
 // Confirm keeps asking until all are confirmed, ctx ends or no other zone answers, and the rest count in OneCopy.
 // The blocks of the accepted ones, if given, need not be read back. It calls meanwhile, unless that is nil, between asking and waiting.
 func (m *Mesh) Confirm(ctx context.Context, ids []claim.ID, blocks []pack.Frame, meanwhile func()) []copies.Safety {
-	r, _ := m.await(ctx, meanwhile, func(now time.Duration, done func()) *copies.Request {
+	r, _ := awaitCopies(ctx, m, meanwhile, func(now time.Duration, done func()) *copies.Request {
 		return m.machine.Confirm(now, append([]claim.ID(nil), ids...), blocks, done)
 	})
 	kept := make([]copies.Safety, len(ids))
@@ -248,12 +249,17 @@ func (m *Mesh) safety(r *copies.Request, i int) copies.Safety {
 
 // ConfirmRecords is Confirm for all of this node's membership records.
 func (m *Mesh) ConfirmRecords(ctx context.Context) copies.Safety {
-	r, _ := m.await(ctx, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
+	r, _ := awaitCopies(ctx, m, nil, func(now time.Duration, done func()) *copies.Request { return m.machine.Confirm(now, nil, nil, done) })
 	return m.safety(r, 0)
 }
 
-// await starts a request, unless the mesh has stopped, and waits until it is complete or ctx ends.
-func (m *Mesh) await(ctx context.Context, meanwhile func(), start func(now time.Duration, done func()) *copies.Request) (r *copies.Request, complete bool) {
+type request interface {
+	*copies.Request | *handover.Request
+	Cancel()
+}
+
+// awaitCopies starts a request, unless the mesh has stopped, and waits until it is complete or ctx ends.
+func awaitCopies[R request](ctx context.Context, m *Mesh, meanwhile func(), start func(now time.Duration, done func()) R) (r R, complete bool) {
 	done := make(chan struct{})
 	m.input(func(now time.Duration) { r = start(now, func() { close(done) }) })
 	if meanwhile != nil {
@@ -269,7 +275,7 @@ func (m *Mesh) await(ctx context.Context, meanwhile func(), start func(now time.
 	case <-m.ctx.Done():
 	}
 	m.mu.Lock()
-	m.machine.Cancel(r)
+	r.Cancel()
 	m.mu.Unlock()
 	m.input(nil)
 	return r, false

@@ -2,9 +2,9 @@ package copies
 
 import (
 	"slices"
-	"time"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/copies/peers"
 )
 
 // An ephemeral node's own disk is no copy, so each of its requests needs two permanent holders that cannot be lost together.
@@ -35,73 +35,51 @@ func (r *Request) Safety(i int) Safety {
 	return OneDisk
 }
 
-// adds reports whether a copy on n would get a request's i-th claim further.
-func (p *placement) adds(n *identity.Node, r *Request, i int) bool {
+// gains reports whether a copy on n would get a request's i-th claim further.
+func (r *Request) gains(n *identity.Node, i int) bool {
 	if r.first[i] == nil {
 		return !n.Joining // other nodes may not have heard of it
 	}
-	return p.apart(r.first[i], n)
+	return r.placement().Apart(r.first[i], n)
 }
 
-// addsAny is adds for all that a request still needs.
-func (p *placement) addsAny(n *identity.Node, r *Request) bool {
-	if len(r.ids) == 0 {
-		return p.adds(n, r, 0)
+// gainsAny is gains for all that a request still needs.
+func (r *Request) gainsAny(n *identity.Node) bool {
+	if len(r.IDs) == 0 {
+		return r.gains(n, 0)
 	}
-	return slices.ContainsFunc(r.open, func(i int) bool { return p.adds(n, r, i) })
+	return slices.ContainsFunc(r.Open, func(i int) bool { return r.gains(n, i) })
 }
 
 // credit notes that n has flushed a request's i-th claim, and reports whether that makes it Safe.
-func (p *placement) credit(n *identity.Node, r *Request, i int) bool {
+func (r *Request) credit(n *identity.Node, i int) bool {
 	switch {
 	case r.first == nil:
 		return true
-	case !p.adds(n, r, i):
+	case !r.gains(n, i):
 		return false
 	case r.first[i] != nil:
 		return true
 	}
 	r.first[i] = n
 	r.firsts++
-	return p.single
+	return r.placement().Single
 }
 
 // awaited reports whether a peer that could get a request further has it, and is not late.
-func (c *Copies) awaited(r *Request) bool {
-	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.has(r) && c.serves(p, r) && !c.late(p, hedge) })
+func (r *Request) awaited() bool {
+	return slices.ContainsFunc(r.copies.peers.All(), func(p *peers.Peer) bool { return p.Has(r) && r.Serves(p) && !r.copies.peers.Late(p, peers.Hedge) })
 }
 
 // partner returns the best peer to ask beside p, so that both copies take one round trip. It is nil if there is none.
-func (c *Copies) partner(p *peer, r *Request, least time.Duration) (best *peer) {
-	for _, o := range c.peers {
-		if !c.serves(o, r) || !c.placement().apart(p.link.Peer(), o.link.Peer()) {
+func (r *Request) partner(p *peers.Peer) (best *peers.Peer) {
+	for _, o := range r.copies.peers.All() {
+		if !r.Serves(o) || !r.placement().Apart(p.Link.Peer(), o.Link.Peer()) {
 			continue
 		}
-		if best == nil || c.cost(o, r, least) < c.cost(best, r, least) {
+		if best == nil || r.Cost(o) < r.Cost(best) {
 			best = o
 		}
 	}
 	return best
-}
-
-// sign is when a node in a zone was last known to be running.
-type sign struct {
-	zone string
-	at   time.Duration
-}
-
-// signs has the latest of each of the two zones that were heard from last.
-type signs [2]sign
-
-// note takes one, and returns the latest moment since which two zones have been heard from.
-func (s *signs) note(next sign) time.Duration {
-	switch {
-	case next.zone == s[0].zone:
-		s[0].at = max(s[0].at, next.at)
-	case next.at > s[0].at:
-		*s = signs{next, s[0]}
-	case next.at > s[1].at:
-		s[1] = next
-	}
-	return s[1].at
 }

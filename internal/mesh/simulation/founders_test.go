@@ -50,7 +50,7 @@ func TestFoundersWithOldRecordsWaitToBeFound(t *testing.T) {
 			w.run(time.Second)
 			if c.founders == 1 {
 				founders[0].input(func(now time.Duration) {
-					founders[0].machine.Cancel(founders[0].machine.Confirm(now, nil, nil, func() { t.Error("its own disk was taken for enough") }))
+					founders[0].machine.Confirm(now, nil, nil, func() { t.Error("its own disk was taken for enough") }).Cancel()
 				})
 			}
 			w.keepRefusing("listens", founders...)

@@ -1,4 +1,4 @@
-package copies
+package pending
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package copies
+package pending
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/copies/peers"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -16,26 +17,17 @@ const (
 	auditEvery, auditPerClaim = time.Minute, time.Millisecond
 	// sendAfter is how long an audit only asks, so that the links to those who have the claims can open.
 	sendAfter = time.Second
-	// A peer is first sent firstPage claims of an origin, and up to pageBytes at a time once it has taken some.
-	firstPage, pageBytes = 16, 256 << 10
-	// What got nowhere is tried again after firstBackoff, and then half as often down to lastBackoff.
-	firstBackoff, lastBackoff = 250 * time.Millisecond, 30 * time.Second
+	// A peer is first sent firstPage claims of an origin, and whole pages once it has taken some.
+	firstPage = 16
 )
 
-// backoff spaces the tries of something that keeps failing.
-type backoff struct{ until, gap time.Duration }
-
-func (b *backoff) fail(now time.Duration) {
-	b.gap = min(max(2*b.gap, firstBackoff), lastBackoff)
-	b.until = now + b.gap
-}
-
-// An audit finds a second copy of each pending claim that this node answers for, since pulls bring only accepted ones.
+// An Audit finds a second copy of each pending claim that this node answers for, since pulls bring only accepted ones.
 // It asks every linked peer which it holds, and then sends the rest to whichever will take them.
 //
 // Invariant: a peer's word for a pending claim counts only while the link on which it gave it is open. A holder that
 // dies, restarts, loses its disk or is cut off closes that, and a node that starts has none. So nothing is remembered.
-type audit struct {
+type Audit struct {
+	node
 	// open has the claims of each origin for which no peer has vouched. If doubted is set, they count as lone.
 	open    []lot
 	doubted bool
@@ -44,7 +36,7 @@ type audit struct {
 	roster, horizon uint64
 	listing         bool
 	pass            *pass
-	dials           backoff
+	dials           peers.Backoff
 }
 
 // A lot is claims of one origin. If old is set, they last here and are from before the horizon.
@@ -58,7 +50,7 @@ const keepsOldCopies = 3
 
 // A pass goes once over the open claims with one peer, a page at a time.
 type pass struct {
-	peer *peer
+	peer *peers.Peer
 	// sending is set if the pages bring their blocks, and took once the peer has taken any.
 	sending, took bool
 	// The origin in hand has had at claims asked about. The peer lacked so many of those, which have gone to the back of the lot.
@@ -70,8 +62,8 @@ type pass struct {
 	here []store.Status
 }
 
-// lone counts the open claims, and all of the origin in hand, if there is cause to think that they have one copy.
-func (a *audit) lone() (n uint64) {
+// Lone counts the open claims, and all of the origin in hand, if there is cause to think that they have one copy.
+func (a *Audit) Lone() (n uint64) {
 	for i := 0; a.doubted && i < len(a.open); i++ {
 		n += uint64(a.open[i].ids.len)
 	}
@@ -81,20 +73,31 @@ func (a *audit) lone() (n uint64) {
 	return n
 }
 
-// auditDue reports whether an audit may begin, for a cause or for none.
-func (c *Copies) auditDue(cause bool) bool {
-	gap := max(auditEvery, auditPerClaim*time.Duration(c.store.Waiting()))
+// Open reports whether any claim has yet to be vouched for.
+func (a *Audit) Open() bool { return len(a.open) > 0 }
+
+// Listing reports whether the pool is being read.
+func (a *Audit) Listing() bool { return a.listing }
+
+// Outdated reports whether the roster or the horizon has changed since the last audit began.
+func (a *Audit) Outdated() bool {
+	return a.roster != a.links.Roster().Hash || a.horizon != a.own().Horizon
+}
+
+// Due reports whether an audit may begin, for a cause or for none.
+func (a *Audit) Due(cause bool) bool {
+	gap := max(auditEvery, auditPerClaim*time.Duration(a.store.Waiting()))
 	if cause {
 		gap /= 60
 	}
-	return c.links.Due(c.audit.beganAt + gap)
+	return a.links.Due(a.beganAt + gap)
 }
 
-// beginAudit lists the pending claims that were published here or adopted, and the copies of those whose node has left the
+// Begin lists the pending claims that were published here or adopted, and the copies of those whose node has left the
 // roster. If listed is not nil, those claims count as lone until they are vouched for, and it is then told how many the last audit left.
-func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
-	a, r, horizon := &c.audit, c.links.Roster(), c.host.Own().Horizon
-	a.listing, a.beganAt, a.roster, a.horizon = true, c.links.Now(), r.Hash, horizon
+func (a *Audit) Begin(listed func(stillOpen uint64)) {
+	r, horizon := a.links.Roster(), a.own().Horizon
+	a.listing, a.beganAt, a.roster, a.horizon = true, a.links.Now(), r.Hash, horizon
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
 		ours := !p.Copy || p.Node == r.Self.Name || r.RankOf(home) == r.Len()
@@ -102,13 +105,13 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 		// A node that has just lost a peer may be cut off from the parent of an old copy, which has been accepted and has expired.
 		return ours && (listed == nil || p.ID.Clock() >= horizon)
 	}
-	byOrigin, old, before := queues{}, queues{}, map[*peer]uint64{}
-	for _, p := range c.peers {
-		before[p] = p.vouched
+	byOrigin, old, before := queues{}, queues{}, map[*peers.Peer]uint64{}
+	for _, p := range a.peers.All() {
+		before[p] = p.Vouched
 	}
 	var err error
-	c.links.Work(func() {
-		_, err = c.store.ScanPool(0, func(p store.Pooled) bool {
+	a.links.Work(func() {
+		_, err = a.store.ScanPool(0, func(p store.Pooled) bool {
 			if !p.Copy && p.ID.Clock() < horizon {
 				old.push(p.Origin, p.ID)
 			} else if answersFor(p) {
@@ -121,10 +124,10 @@ func (c *Copies) beginAudit(listed func(stillOpen uint64)) {
 		if err != nil {
 			return
 		}
-		stillOpen := a.lone()
+		stillOpen := a.Lone()
 		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(old, true)...), nil
-		for _, p := range c.peers {
-			p.vouched, p.polled = p.vouched-min(p.vouched, before[p]), false
+		for _, p := range a.peers.All() {
+			p.Vouched, p.Audit.Polled = p.Vouched-min(p.Vouched, before[p]), false
 		}
 		if listed != nil {
 			listed(stillOpen)
@@ -139,64 +142,60 @@ func lots(byOrigin queues, old bool) (all []lot) {
 	return all
 }
 
-// advanceAudit takes the next step that is due.
-func (c *Copies) advanceAudit() {
-	a := &c.audit
-	if a.pass != nil && a.pass.peer.link.Closed() {
+// Advance takes the next step that is due.
+func (a *Audit) Advance() {
+	if a.pass != nil && a.pass.peer.Link.Closed() {
 		a.endOrigin()
 		a.endPass()
 	}
 	if a.pass == nil && len(a.open) > 0 && !a.listing {
-		a.pass = c.nextPass()
+		a.pass = a.nextPass()
 	}
 	s := a.pass
 	if s == nil {
 		return
 	}
 	if !s.busy {
-		c.makePage(s)
+		a.makePage(s)
 	}
-	if page, p := s.page, s.peer; page != nil && len(p.asked) < maxAsked && !p.reading {
-		s.page, p.askedAt = nil, c.links.Now()
-		p.asked = append(p.asked, &question{at: p.askedAt, answer: func(held []wire.Holding) bool { return c.notePage(s, page.IDs, held) }})
-		c.links.Send(p.link, page, nil)
+	if page := s.page; page != nil && a.peers.AskApart(s.peer, page, func(held []wire.Holding) bool { return a.notePage(s, page.IDs, held) }) {
+		s.page = nil
 	}
 }
 
 // nextPass picks a peer to ask, or else one to send to. If there is none, it dials another now and then.
-func (c *Copies) nextPass() *pass {
-	a := &c.audit
-	var taker *peer
-	for _, p := range c.peers {
+func (a *Audit) nextPass() *pass {
+	var taker *peers.Peer
+	for _, p := range a.peers.All() {
 		switch {
-		case !c.serves(p, nil):
-		case !p.polled:
+		case !a.peers.Serves(p):
+		case !p.Audit.Polled:
 			return &pass{peer: p}
-		case c.links.Due(p.sends.until) && (taker == nil || p.keeper && !taker.keeper):
+		case a.links.Due(p.Audit.Sends.Until) && (taker == nil || p.Keeper && !taker.Keeper):
 			taker = p
 		}
 	}
-	if !c.links.Due(a.beganAt + sendAfter) {
+	if !a.links.Due(a.beganAt + sendAfter) {
 		return nil
 	}
 	a.doubted = true
 	if taker != nil {
 		return &pass{peer: taker, sending: true}
 	}
-	if c.links.Due(a.dials.until) {
-		a.dials.fail(c.links.Now())
-		c.dialSpare(nil, failed)
+	if a.links.Due(a.dials.Until) {
+		a.dials.Fail(a.links.Now())
+		a.peers.DialSpare(a.peers.Suits, 0)
 	}
 	return nil
 }
 
-func (c *Copies) makePage(s *pass) {
-	ids, most := c.audit.open[s.origin].ids, maxIDs
+func (a *Audit) makePage(s *pass) {
+	ids, most := a.open[s.origin].ids, peers.MaxIDs
 	if s.sending && s.at == 0 {
 		most = firstPage
 	}
-	adopt := c.audit.open[s.origin].old && s.peer.link.Peer().Level < keepsOldCopies
-	page := &wire.Confirm{Cut: c.host.Own(), Adopt: adopt, IDs: ids.front(min(ids.len-s.lacked, most))}
+	adopt := a.open[s.origin].old && s.peer.Link.Peer().Level < keepsOldCopies
+	page := &wire.Confirm{Cut: a.own(), Adopt: adopt, IDs: ids.front(min(ids.len-s.lacked, most))}
 	s.busy = true
 	if !s.sending {
 		s.page = page
@@ -204,16 +203,16 @@ func (c *Copies) makePage(s *pass) {
 	}
 	var here []store.Status
 	var err error
-	c.links.Work(func() {
+	a.links.Work(func() {
 		var blocks []claim.Block
 		var n int
-		if blocks, n, err = c.store.AnyBlocks(page.IDs, pageBytes); err == nil {
+		if blocks, n, err = a.store.AnyBlocks(page.IDs, peers.PageBytes); err == nil {
 			page.IDs, page.Blocks = page.IDs[:n], wire.Pack(nil, blocks)
-			here, err = c.store.Held(page.IDs)
+			here, err = a.store.Held(page.IDs)
 		}
 	}, func() {
 		if err != nil {
-			c.links.Drop(s.peer.link, err.Error())
+			a.links.Drop(s.peer.Link, err.Error())
 		} else {
 			s.page, s.here = page, here
 		}
@@ -221,8 +220,7 @@ func (c *Copies) makePage(s *pass) {
 }
 
 // notePage takes the answer about some ids, and reports whether it fits them.
-func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
-	a := &c.audit
+func (a *Audit) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 	if len(held) != len(ids) || a.pass != s {
 		return len(held) == len(ids)
 	}
@@ -230,7 +228,7 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 	open.pop(len(ids))
 	for i, id := range ids {
 		if held[i] == wire.Pooled {
-			s.peer.vouched++
+			s.peer.Vouched++
 		}
 		if held[i] == wire.Absent && (!s.sending || s.here[i] != 0) {
 			open.push(id)
@@ -247,22 +245,22 @@ func (c *Copies) notePage(s *pass, ids []claim.ID, held []wire.Holding) bool {
 	if s.origin < len(a.open) {
 		return true
 	}
-	s.peer.polled = true
+	s.peer.Audit.Polled = true
 	if s.took {
-		s.peer.sends, a.dials = backoff{}, backoff{}
+		s.peer.Audit.Sends, a.dials = peers.Backoff{}, peers.Backoff{}
 	} else if s.sending {
-		s.peer.sends.fail(c.links.Now())
+		s.peer.Audit.Sends.Fail(a.links.Now())
 	}
 	a.endPass()
 	return true
 }
 
 // endOrigin leaves open the claims that the pass has not reached, and behind them those that the peer lacked.
-func (a *audit) endOrigin() {
+func (a *Audit) endOrigin() {
 	s := a.pass
 	s.origin, s.at, s.lacked = s.origin+1, 0, 0
 }
 
-func (a *audit) endPass() {
+func (a *Audit) endPass() {
 	a.open, a.pass = slices.DeleteFunc(a.open, func(l lot) bool { return l.ids.len == 0 }), nil
 }

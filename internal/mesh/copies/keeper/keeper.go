@@ -1,4 +1,5 @@
-package copies
+// Package keeper answers the nodes that ask this one for second copies.
+package keeper
 
 import (
 	"cmp"
@@ -6,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/mesh/copies/peers"
 	"tallowreach.example/echomem/internal/mesh/flow"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/spread"
@@ -16,18 +18,21 @@ import (
 )
 
 const (
-	// A keeper starts a group at most every shortGap, while crowd peers send to it in each crowdTime. With fewer, the
-	// wait would save little, and hold up an agent that publishes one claim after another. Larger groups cost less, so
-	// that grows to groupGap as the lab runs short of processor.
-	shortGap  = time.Millisecond
-	groupGap  = 4 * time.Millisecond
-	crowd     = 16
-	crowdTime = 50 * time.Millisecond
+	// While many peers send to a keeper, it starts a group at most every shortGap. Larger groups cost less, so that grows
+	// to peers.GroupGap as the lab runs short of processor.
+	shortGap = time.Millisecond
 	// It gathers for idleGap while nobody waits for an answer.
-	idleGap = 5 * groupGap
+	idleGap = 5 * peers.GroupGap
 	// Past mostQueued bytes, a keeper leaves out the blocks that come. Their senders ask again, or send them up a tree.
-	mostQueued = 4 * maxBytes
+	mostQueued = 4 * peers.MaxBytes
 )
+
+// Store is the part of the store that a Keeper needs.
+type Store interface {
+	Held(ids []claim.ID) ([]store.Status, error)
+	Adopt(ids []claim.ID) error
+	Sync() error
+}
 
 // A deposit is one Confirm at the node that received it.
 type deposit struct {
@@ -72,13 +77,16 @@ type Keeper struct {
 	leavingUntil time.Duration
 }
 
-// NewKeeper returns a Keeper with nothing to do.
-func NewKeeper(t *links.Table, s Store, forward func([]claim.ID, []claim.Block), admit func(retention.Cut) func(uint64) bool, acknowledge func([]claim.ID)) *Keeper {
+// New returns a Keeper with nothing to do.
+func New(t *links.Table, s Store, forward func([]claim.ID, []claim.Block), admit func(retention.Cut) func(uint64) bool, acknowledge func([]claim.ID)) *Keeper {
 	return &Keeper{links: t, store: s, forward: forward, admit: admit, acknowledge: acknowledge, unanswered: map[*links.Link]int{}, senders: map[*links.Link]bool{}}
 }
 
 // Leave has answers say, until a moment, that this node's disk may be about to go.
 func (k *Keeper) Leave(until time.Duration) { k.leavingUntil = until }
+
+// StandAside has the answers of this moment count for nothing, as those of a node that is leaving do.
+func (k *Keeper) StandAside() { k.leavingUntil = max(k.leavingUntil, k.links.Now()+1) }
 
 // Receive takes a peer's Confirm, and reports whether that is within the protocol's limits.
 func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
@@ -90,7 +98,7 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 	}
 	msg.Blocks = slices.Clone(msg.Blocks) // the frame's buffer is the reader's
 	contents, err := msg.Blocks.Measure(l.Holds())
-	if err != nil || len(msg.IDs) > maxIDs || k.unanswered[l] > maxAskedFar {
+	if err != nil || len(msg.IDs) > peers.MaxIDs || k.unanswered[l] > peers.MaxAskedFar {
 		return false
 	}
 	if msg.Unasked && contents.Claims == 0 {
@@ -102,8 +110,8 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 	k.queued, k.queuedBytes = append(k.queued, d), k.queuedBytes+contents.Bytes
 	k.meter.Add(k.links.Awake(), contents.Bytes)
 	k.asked = k.asked || !msg.Unasked
-	if now > k.countedAt+crowdTime {
-		k.crowded, k.countedAt = len(k.senders) >= crowd && now < k.countedAt+2*crowdTime, now
+	if now > k.countedAt+peers.CrowdTime {
+		k.crowded, k.countedAt = len(k.senders) >= peers.Crowd && now < k.countedAt+2*peers.CrowdTime, now
 		clear(k.senders)
 	}
 	k.senders[l] = true
@@ -123,9 +131,9 @@ func (k *Keeper) NextGroup() time.Duration {
 	case len(k.queued) == 0 || !k.crowded:
 		return 0
 	case k.asked && k.links.Conditions.Load != links.KeepsUp:
-		return k.groupAt + groupGap
+		return k.groupAt + peers.GroupGap
 	case k.asked:
-		return k.groupAt + k.links.Conditions.Crowding.Between(shortGap, groupGap)
+		return k.groupAt + k.links.Conditions.Crowding.Between(shortGap, peers.GroupGap)
 	}
 	return k.groupAt + idleGap
 }
@@ -147,7 +155,7 @@ func (k *Keeper) Advance() {
 	if len(k.stored) > 0 && len(k.flushing) == 0 {
 		k.flushGroup()
 	}
-	if now := k.links.Now(); now > k.sweptAt+probeEvery {
+	if now := k.links.Now(); now > k.sweptAt+peers.ProbeEvery {
 		k.sweptAt = now
 		k.sweep()
 	}
@@ -177,7 +185,7 @@ func (k *Keeper) storeGroup() {
 			if d.msg.Unasked {
 				continue
 			}
-			for i := 0; i < len(own) && len(d.answer.Missing) < maxIDs; i++ {
+			for i := 0; i < len(own) && len(d.answer.Missing) < peers.MaxIDs; i++ {
 				d.answer.Missing = append(d.answer.Missing, own[i].Missing...)
 			}
 			if d.link.Peer().Ephemeral {
@@ -242,7 +250,7 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 	for _, d := range group {
 		d.answer.Held = make([]wire.Holding, len(d.msg.IDs))
 		for i := range d.answer.Held {
-			d.answer.Held[i] = holding(held[i])
+			d.answer.Held[i] = peers.Holding(held[i])
 		}
 		held = held[len(d.msg.IDs):]
 	}
@@ -267,7 +275,7 @@ func (k *Keeper) flushGroup() {
 // sweep forgets the links that have closed, and closes those whose peer has stopped probing.
 func (k *Keeper) sweep() {
 	for _, l := range k.links.All() {
-		if l.Open() && l.Keeps() && k.links.Idle(l, 3*probeEvery) {
+		if l.Open() && l.Keeps() && k.links.Idle(l, 3*peers.ProbeEvery) {
 			k.links.Drop(l, "idle")
 		}
 	}

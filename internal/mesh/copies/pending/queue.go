@@ -1,4 +1,4 @@
-package copies
+package pending
 
 import "tallowreach.example/echomem/claim"
 

@@ -1,0 +1,73 @@
+package copies
+
+import (
+	"slices"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// Unspread returns the claims for which this process has found no second copy. Do not write to it.
+func (c *Copies) Unspread() []wire.Prefix {
+	if c.peers.Placement().Alone {
+		return nil
+	}
+	return c.unspread
+}
+
+// Lone returns at least the number of acknowledged claims that only this disk holds.
+func (c *Copies) Lone() uint64 {
+	if c.makingUp != nil { // the audit that began with it goes over the same claims
+		return max(c.lone, c.audit.Lone())
+	}
+	return c.lone + c.audit.Lone()
+}
+
+// doubtLog counts the whole log as lone, until a handover has made up for it.
+func (c *Copies) doubtLog() {
+	c.lone += c.host.Head()
+}
+
+// noteDepartures doubts the whole log when any permanent node leaves the roster, or comes to share this one's zone, since no node
+// remembers who has which second copy.
+func (c *Copies) noteDepartures() {
+	r := c.links.Roster()
+	gone := func(n identity.Node) bool { return r.RankOf(n) == r.Len() }
+	if r.Hash != c.followed.Hash && slices.ContainsFunc(c.followed.View.Permanent(), gone) {
+		c.doubtLog()
+	} else if r != c.followed && c.peers.Placement().Narrows(c.followed) {
+		c.doubtLog()
+		c.lone += uint64(c.store.Waiting())
+	}
+	c.followed = r
+}
+
+// makeUp begins the audit or the handover that is due. The pool is listed before the log is handed over, so a lone claim
+// is in one or the other.
+func (c *Copies) makeUp() {
+	lone, known := c.lone, len(c.unspread)
+	switch needed := lone > 0 && c.makingUp == nil; {
+	case c.audit.Listing():
+	case needed && c.store.Waiting() == 0:
+		c.handOverLog(lone, known)
+	case needed && c.audit.Due(true):
+		c.audit.Begin(func(stillOpen uint64) {
+			c.lone += stillOpen
+			c.handOverLog(lone+stillOpen, known)
+		})
+	case !needed && c.store.Waiting() > 0 && c.audit.Due(c.audit.Outdated()):
+		c.audit.Begin(nil)
+	}
+}
+
+// handOverLog makes up for so many lone claims, and the first of the unspread ones.
+// An ephemeral node needs two holders for that.
+func (c *Copies) handOverLog(lone uint64, known int, holders ...identity.Node) {
+	c.makingUp = c.Handover.Log(holders, func() {
+		if c.links.Roster().Self.Ephemeral && len(holders) == 0 && !c.peers.Placement().Single {
+			c.handOverLog(lone, known, c.makingUp.Holder)
+			return
+		}
+		c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil
+	})
+}
