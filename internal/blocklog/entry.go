@@ -145,6 +145,7 @@ type Detail uint8
 const (
 	Unpacked Detail = iota // its payload
 	Packed                 // its Code, and its payload only if that leans on others
+	Coded                  // its Code alone
 	Outlined               // no more. Its Code is of no use.
 )
 
@@ -162,11 +163,13 @@ func (e *entry) record(i int, detail Detail, all *dictionaries, room *[]byte) (R
 		} else if _, err := pack.Split(e.codes, e.frame, d); err != nil {
 			return Record{}, &DamageError{all.dir, Span{e.records[0].Position, e.end()}}
 		}
-		e.bound, e.blocks = true, append(e.blocks, make([]claim.Block, len(e.codes))...)
+		e.bound = true
 	}
-	if detail == Packed && r.Code.Leans() == 0 {
+	if detail == Coded || detail == Packed && r.Code.Leans() == 0 {
 		return r, nil
-	} else if pack.Decode(e.codes, e.blocks, i, room) != nil {
+	}
+	e.blocks = append(e.blocks, make([]claim.Block, len(e.codes)-len(e.blocks))...)
+	if pack.Decode(e.codes, e.blocks, i, room) != nil {
 		return Record{}, &DamageError{all.dir, Span{r.Position, r.End()}}
 	} else if detail == Unpacked {
 		r.Code = nil

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/pause"
-	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // Dictionary returns the one with an id, or nil if the store does not have it or cannot read it. It may read the disk.
@@ -27,57 +25,6 @@ func (s *Store) PutDictionary(d *pack.Dictionary) { _ = s.log.PutDictionary(d) }
 // PackingDictionary returns the newest that the store has, whoever made it, or nil. It never waits. A store that is asked
 // makes new ones as its log grows, so one node of a lab should ask.
 func (s *Store) PackingDictionary() *pack.Dictionary { return s.log.PackingDictionary() }
-
-// ReadFrames returns the blocks at some rising positions, until their plain size is maxBytes, and how many positions
-// it has been through. It passes over any that has expired. Blocks that are stored packed come as frames with Bytes
-// alone, which hold no others. The rest come as frames with Blocks alone.
-func (s *Store) ReadFrames(positions []uint64, maxBytes int) (frames []pack.Frame, n int, err error) {
-	var records []blocklog.Record
-	var codes []pack.Code
-	add := func(r blocklog.Record) error {
-		records, codes, n, maxBytes = append(records, r), append(codes, pack.Code{}), n+1, maxBytes-r.Size()
-		if r.Code != nil {
-			codes[len(codes)-1] = *r.Code
-		}
-		if maxBytes <= 0 {
-			return errEnough
-		}
-		return nil
-	}
-	records, codes = slices.Grow(records, min(len(positions), maxBytes/512)), slices.Grow(codes, min(len(positions), maxBytes/512))
-	err = s.readLedger(func(r ledger.Reader) (err error) {
-		for r = r.With(blocklog.Packed); n < len(positions) && err == nil; {
-			if run := heldRun(r.Tip, positions[n:]); run > 0 {
-				err = r.Each(positions[n], positions[n]+run, add)
-			} else if positions[n] < r.Head.Claims {
-				n++
-			} else {
-				err = ErrNoSuchPosition
-			}
-		}
-		return err
-	})
-	if err != nil && !errors.Is(err, errEnough) {
-		return nil, 0, err
-	}
-	return framesOf(records, codes), n, nil
-}
-
-func framesOf(records []blocklog.Record, codes []pack.Code) (frames []pack.Frame) {
-	var room []byte
-	for i, joined := 0, 0; i < len(records); i += max(joined, 1) {
-		room, joined = pack.Join(room[:0], codes[i:])
-		if joined > 0 {
-			frames = append(frames, pack.Frame{Bytes: slices.Clone(room), Dictionary: codes[i].Dictionary()})
-			continue
-		} else if len(frames) == 0 || frames[len(frames)-1].Bytes != nil {
-			frames = append(frames, pack.Frame{})
-		}
-		last := &frames[len(frames)-1]
-		last.Blocks = append(last.Blocks, records[i].Block)
-	}
-	return frames
-}
 
 func (s *Store) startPackingIfAllowed() {
 	if s.options.KeepPlain == nil || !s.options.KeepPlain() {
