@@ -100,6 +100,24 @@ func TestPackingKeepsPositionsAndStampsWhileOthersRead(t *testing.T) {
 	wantRecords(t, l, append(records, writeClaims(t, l, 5, 30, nil)...))
 }
 
+func TestAnAppendDoesNotWaitForTheNextDictionaryToBeSaved(t *testing.T) {
+	fs := disktest.New()
+	l := open(t, fs)
+	l.StartPacking()
+	records, meanwhile := writeClaims(t, l, 1, 30, peerDictionary()), []Record(nil)
+	fs.SetHook(func(op disktest.Op) error {
+		if meanwhile == nil && strings.Contains(op.Path, dictionarySuffixes[0]) {
+			meanwhile = writeClaims(t, l, 2, 30, peerDictionary())
+		}
+		return nil
+	})
+	must(t, l.PutDictionary(pack.Train(packtest.Blocks(3, 100))))
+	if meanwhile == nil {
+		t.Fatal("it was not saved")
+	}
+	wantRecords(t, open(t, fs.Crash(nil)), append(records, meanwhile...))
+}
+
 func TestAScanOutlastsThePackingOfItsFile(t *testing.T) {
 	_, l, records := mixedLog(t)
 	n := 0

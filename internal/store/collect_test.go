@@ -20,6 +20,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/reconcile"
 )
 
@@ -284,7 +285,10 @@ func rebuildOnAFullDisk(t *testing.T, w *world, claims []*made, plain bool) {
 	fs := disktest.New()
 	o := Options{FS: fs, Dir: "data", Signers: w, checkpointBytes: 64 << 10, KeepPlain: func() bool { return plain }}
 	s := open(t, o)
-	ingest(t, s, claims...)
+	blocks := blocksOf(claims...)
+	_, err := s.Ingest(blocks, IngestOptions{Frames: pack.NewPacker(pack.Train(blocks[:500]), pack.Light).Pack(blocks)})
+	must(t, err)
+	w.equal("the log is packed", s.log.Bytes() < s.log.PlainBytes()*9/10, !plain)
 	must(t, s.Close())
 	s.health.giveUpReserve()
 	fs.SetCapacity(fs.Used() - 200<<10)

@@ -33,20 +33,20 @@ func (s *Store) startPackingIfAllowed() {
 }
 
 const (
-	// packingRest separates the looks for something to pack. A store that takes no claim for so long is idle.
-	packingRest = time.Second
+	// packingRest separates the looks for something to pack. A store that takes no claim for idleAfter is idle.
+	packingRest, idleAfter = time.Second, 2 * time.Second
 	// A pass indexes a dictionary, which takes as long as packing 2,000 claims. So while claims come, it waits until it would
 	// gain leastGain, or up to twice that.
 	leastGain = 8 << 20
-	// A store has fallen behind if packing would gain leastBehind, and this share of its log.
+	// A store has fallen behind if packing would gain leastBehind and this share of its log or, while it is idle, leastGain.
 	leastBehind, behindShare = 4 * leastGain, 24
 	mostPackers              = 8
 	// mostPutOff is the gain beyond which packing goes on even during a backlog.
 	mostPutOff = 512 << 20
 )
 
-// logPacker packs what came plain. While claims come it takes a fifth of a core, and half of all cores once they stop or it
-// falls behind. It waits for the end of a backlog. A file that it cannot pack stays as it is.
+// logPacker packs what came plain. It takes a fifth of a core, or half of all cores once it has fallen behind.
+// It waits for the end of a backlog. A file that it cannot pack stays as it is.
 type logPacker struct {
 	store *Store
 	// patience, from 1 to 2, keeps nodes that hold the same claims from starting together.
@@ -90,7 +90,7 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 		for p.yields() && !s.compactor.Owes() && ctx.Err() == nil { // a reclaim waits for the file in hand
 			_ = pause.For(ctx, packingRest/4)
 		}
-		return p.idle() || s.compactor.Owes() || p.behind() && runtime.GOMAXPROCS(0) >= leastCoresToFork
+		return s.compactor.Owes() || p.behind() && (p.idle() || runtime.GOMAXPROCS(0) >= leastCoresToFork)
 	}), pace)
 }
 
@@ -98,11 +98,12 @@ func (p *logPacker) idle() bool {
 	if now := p.store.Head(); now != p.head {
 		p.head, p.since = now, time.Now()
 	}
-	return time.Since(p.since) >= packingRest
+	return time.Since(p.since) >= idleAfter
 }
 
 func (p *logPacker) behind() bool {
-	return p.store.log.Loose() >= max(leastBehind, p.store.log.Bytes()/behindShare)
+	loose := p.store.log.Loose()
+	return p.idle() && loose >= leastGain || loose >= max(leastBehind, p.store.log.Bytes()/behindShare)
 }
 
 func (p *logPacker) yields() bool {
@@ -111,7 +112,7 @@ func (p *logPacker) yields() bool {
 }
 
 func (p *logPacker) workers() int {
-	if !p.behind() && (!p.idle() || p.store.log.Loose() < leastGain) {
+	if !p.behind() {
 		return 1
 	}
 	p.store.options.Widen()

@@ -87,3 +87,21 @@ func TestAPlainLogIsPackedOnceTheLevelAllowsAndKeepsItsMarks(t *testing.T) {
 		w.equal("the mark after a rebuild", open(t, o).Mark(), mark)
 	})
 }
+
+func TestASmallGainWaitsUntilClaimsStopComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 8)
+		s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w, segmentSize: 256 << 10})
+		for some := range slices.Chunk(w.loners(1000, 1000), 100) {
+			ingest(t, s, some...)
+		}
+		plain := s.log.Bytes()
+		for range 20 {
+			time.Sleep(packingRest / 2)
+			ingest(t, s, w.observe(0, "more"))
+		}
+		w.equal("it has shrunk while claims came", s.log.Bytes() < plain, false)
+		time.Sleep(5 * time.Second)
+		w.equal("it has shrunk since", s.log.Bytes() < plain/4, true)
+	})
+}

@@ -66,7 +66,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 				return err
 			}
 			err := s.readLedger(func(r ledger.Reader) (err error) {
-				r = r.ReusingReader().With(blocklog.Packed)
+				r = r.ReusingReader().With(blocklog.Coded)
 				for bytes := 0; bytes < scrubBytes && seq < part[1] && err == nil; {
 					from := r.Next(seq)
 					seq = min(from+admitBlocks, part[1])
