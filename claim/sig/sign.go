@@ -16,9 +16,9 @@ type Signing struct {
 	Into    *Signature
 }
 
-// SignAll makes the very signatures that Sign would. With IFMA, many cost a quarter as much each.
+// SignAll makes the very signatures that Sign would. Many cost a third as much each, or less.
 func SignAll(all []Signing) {
-	if vector && comb.IFMA && len(all) > 1 && signTogether(all) {
+	if vector && len(all) > 1 && signTogether(all) {
 		return
 	}
 	for i := range all {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-
-	"tallowreach.example/echomem/claim/sig/comb"
 )
 
 func signings(seed []byte, n int) []Signing {
@@ -26,28 +24,32 @@ func FuzzSignAllEqualsTheStandardLibrary(f *testing.F) {
 		f.Add([]byte{byte(n)}, n)
 	}
 	f.Fuzz(func(t *testing.T, seed []byte, n uint16) {
-		all := signings(seed, int(n%600))
-		if comb.IFMA && comb.Available && !signTogether(signings(seed, len(all))) {
-			t.Error("the vector signer gives up")
-		}
-		SignAll(all)
-		for i, s := range all {
-			secret := s.Key.Seed()
-			if want := ed25519.Sign(ed25519.NewKeyFromSeed(secret[:]), s.Message[:]); *s.Into != Signature(want) {
-				t.Fatalf("signature %d of %d is %x, want %x", i, len(all), *s.Into, want)
+		eachPath(func(path string) {
+			all := signings(seed, int(n%600))
+			if vector && !signTogether(signings(seed, len(all))) {
+				t.Errorf("the signer by %s gives up", path)
 			}
-		}
+			SignAll(all)
+			for i, s := range all {
+				secret := s.Key.Seed()
+				if want := ed25519.Sign(ed25519.NewKeyFromSeed(secret[:]), s.Message[:]); *s.Into != Signature(want) {
+					t.Fatalf("by %s, signature %d of %d is %x, want %x", path, i, len(all), *s.Into, want)
+				}
+			}
+		})
 	})
 }
 
 func BenchmarkSignAll(b *testing.B) {
-	for _, n := range []int{1, 2, 4, 8, 64} {
-		all := signings(nil, n)
-		b.Run(fmt.Sprint(n), func(b *testing.B) {
-			for b.Loop() {
-				SignAll(all)
-			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*n), "µs/signature")
-		})
-	}
+	eachPath(func(path string) {
+		for _, n := range []int{1, 2, 4, 8, 64} {
+			all := signings(nil, n)
+			b.Run(fmt.Sprint(path, "/", n), func(b *testing.B) {
+				for b.Loop() {
+					SignAll(all)
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*n), "µs/signature")
+			})
+		}
+	})
 }

@@ -44,10 +44,10 @@ func beginDouble(p *point, used int)
 //go:noescape
 func beginAdd(p *point, tables *[lanes]*entry, digits *byte, mask uint64, used int)
 
-// beginAddSecret is beginAdd for one table and secret digits. It reads every entry, and needs IFMA.
+// beginAddSecret is beginAdd for one table and secret digits. It reads every entry.
 //
 //go:noescape
-func beginAddSecret(p *point, table *secretPart, digits *byte)
+func beginAddSecret(p *point, table *secretPart, digits *byte, used int)
 
 // finish does the second half of a doubling or an addition. Only an addition needs t.
 //

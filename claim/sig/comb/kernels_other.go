@@ -17,7 +17,7 @@ func square(_, _ *element)                                     { panic(unavailab
 func reduce(*element)                                          { panic(unavailable) }
 func beginDouble(*point, int)                                  { panic(unavailable) }
 func beginAdd(*point, *[lanes]*entry, *byte, uint64, int)      { panic(unavailable) }
-func beginAddSecret(*point, *secretPart, *byte)                { panic(unavailable) }
+func beginAddSecret(*point, *secretPart, *byte, int)           { panic(unavailable) }
 func finish(*point, bool, int)                                 { panic(unavailable) }
 func startHash(*[8][lanes]uint64)                              { panic(unavailable) }
 func sixteenRounds(*[8][lanes]uint64, *[16][lanes]uint64, int) { panic(unavailable) }

@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// secretShape has 16 entries in a part, which is as many as one instruction can choose among.
+// secretShape has 16 entries in a part, which are few enough to read them all.
 var secretShape = shape{5, 51, 4}
 
 // secretPart is a part of a table with each word of all its entries side by side.
@@ -27,7 +27,8 @@ var secretTable = sync.OnceValue(func() []secretPart {
 // MultiplyBase replaces each scalar, which must be below the order, with the encoding of that multiple of the base point.
 // It reports false, and leaves nothing of use, if a result is off the curve, which takes a fault of the machine.
 //
-// It needs IFMA. The scalars may be secret: no branch and no address depends on them, and all the arithmetic is on integers.
+// The scalars may be secret: no branch and no address depends on them. AVX2's floats are whole numbers, so none is
+// subnormal, which is the one kind that takes longer.
 func (w *Workspace) MultiplyBase(scalars [][32]byte) bool {
 	defer clear(w.baseDigits[:])
 	for some := range slices.Chunk(scalars, sharing*lanes) {
@@ -58,13 +59,14 @@ func (w *Workspace) walkSecrets(points []point, scalars [][32]byte) {
 		points[g] = identity
 	}
 	table := secretTable()
+	used := func(group int) int { return len(scalars) - group*lanes }
 	for step := secretShape.steps - 1; step >= 0; step-- {
 		for column := step; column < secretShape.columns; column += secretShape.steps {
 			for g := range points {
-				beginAddSecret(&points[g], &table[column/secretShape.steps], w.baseDigits[g].at(column))
+				beginAddSecret(&points[g], &table[column/secretShape.steps], w.baseDigits[g].at(column), used(g))
 			}
 			for g := range points {
-				finish(&points[g], true, lanes)
+				finish(&points[g], true, used(g))
 			}
 		}
 		for g := 0; g < len(points) && step > 0; g++ {

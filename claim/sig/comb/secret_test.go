@@ -6,10 +6,9 @@ import (
 	"filippo.io/edwards25519"
 )
 
-func TestMultiplesOfTheBaseAtTheEdges(t *testing.T) {
-	if !Available || !IFMA {
-		t.Skip("needs IFMA")
-	}
+func TestMultiplesOfTheBaseAtTheEdges(t *testing.T) { onEachProcessor(t, testMultiples) }
+
+func testMultiples(t *testing.T) {
 	var scalars, want [][32]byte
 	one, _ := edwards25519.NewScalar().SetCanonicalBytes(append([]byte{1}, make([]byte, 31)...))
 	power := edwards25519.NewScalar().Set(one)

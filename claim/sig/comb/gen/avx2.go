@@ -48,6 +48,17 @@ func (avx2) transpose(from []operand.Mem) (words [4]reg.VecVirtual) {
 	return words
 }
 
+// picker chooses within each quarter of a row by halves of words, and then among the quarters.
+func (p avx2) picker(digits operand.Mem) func(operand.Mem) reg.VecVirtual {
+	low := apply(asm.VPSLLQ, operand.U8(1), op(asm.VPAND, p.broadcast(3), load(digits)))
+	halves := op(asm.VPOR, p.broadcast(1<<32), op(asm.VPOR, low, apply(asm.VPSLLQ, operand.U8(32), low)))
+	odd, upper := p.testBit(digits, 2), p.testBit(digits, 3)
+	return func(row operand.Mem) reg.VecVirtual {
+		quarter := func(i int) limb { return limb{VecVirtual: apply(asm.VPERMD, row.Offset(i*registerBytes), halves)} }
+		return choose(upper, choose(odd, quarter(3), quarter(2)), choose(odd, quarter(1), quarter(0))).VecVirtual
+	}
+}
+
 // op writes an instruction of two operands, of which the first may stay in memory.
 func op(instruction func(a, b, into operand.Op), a, b operand.Op) reg.VecVirtual {
 	r := asm.YMM()

@@ -105,15 +105,17 @@ func (entries lanes) load(number int) words {
 	return wordsOf(cpu.transpose(from))
 }
 
-// chooseSecretly loads one number of all 16 entries, and then picks in registers by the low four bits of each lane's digit.
-func chooseSecretly(table, digits operand.Mem, number int) words {
-	var chosen [4]reg.VecVirtual
-	for i := range chosen {
-		row := table.Offset((len(chosen)*number + i) * 2 * limbBytes)
-		chosen[i] = load(digits)
-		asm.VPERMI2Q(load(row.Offset(limbBytes)), load(row), chosen[i])
+// chooseSecretly gives the numbers of each lane's entry, from a table that has each word of its 16 entries in a row.
+func chooseSecretly(table, digits operand.Mem) func(number int) words {
+	const rowBytes = 16 * 8
+	pick := cpu.picker(digits)
+	return func(number int) words {
+		var chosen [4]reg.VecVirtual
+		for i := range chosen {
+			chosen[i] = pick(table.Offset((len(chosen)*number + i) * rowBytes))
+		}
+		return wordsOf(chosen)
 	}
-	return wordsOf(chosen)
 }
 
 func wordsOf(registers [4]reg.VecVirtual) (w words) {
@@ -144,12 +146,9 @@ func curveKernels() {
 		entries, negative := findEntries(pointer("tables"), pointer("digits"), parameter("mask"))
 		beginAdd(pointAt(pointer("p")), entries.load, negative)
 	})
-	function("beginAddSecret", "p, table, digits *byte", func() {
-		cpu, firstLane = ifma{}, nil
-		table, digits := pointer("table"), pointer("digits")
-		beginAdd(pointAt(pointer("p")), func(number int) words { return chooseSecretly(table, digits, number) }, cpu.testBit(digits, signBit))
-		asm.VZEROUPPER()
-		asm.RET()
+	kernel("beginAddSecret", "p, table, digits *byte, used int", func() {
+		table, digits := operand.Mem{Base: parameter("table")}, pointer("digits")
+		beginAdd(pointAt(pointer("p")), chooseSecretly(table, digits), cpu.testBit(digits, signBit))
 	})
 	kernel("finish", "p *byte, wantT bool, used int", func() {
 		finish(pointAt(pointer("p")), asm.Load(asm.Param("wantT"), asm.GP8()))

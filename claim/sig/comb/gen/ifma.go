@@ -53,6 +53,14 @@ func (ifma) transpose(from []operand.Mem) (words [4]reg.VecVirtual) {
 	return words
 }
 
+func (ifma) picker(digits operand.Mem) func(operand.Mem) reg.VecVirtual {
+	return func(row operand.Mem) reg.VecVirtual {
+		r := load(digits)
+		asm.VPERMI2Q(load(row.Offset(limbBytes)), load(row), r)
+		return r
+	}
+}
+
 func (ifma) straddle(high, low reg.Register, n uint8) reg.VecVirtual {
 	return apply(asm.VPSHRDQ, operand.U8(n), high, low)
 }

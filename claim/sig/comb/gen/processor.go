@@ -27,6 +27,8 @@ type processor interface {
 	blend(mask, ifSet, ifClear, into reg.Register)
 	// transpose loads four words from each lane's address.
 	transpose(from []operand.Mem) [4]reg.VecVirtual
+	// picker returns what loads a whole row of 16 words, and picks among them in registers by the low four bits of each lane's digit.
+	picker(digits operand.Mem) func(row operand.Mem) reg.VecVirtual
 	// straddle shifts down the number of 128 bits that two words make.
 	straddle(high, low reg.Register, n uint8) reg.VecVirtual
 	bitwise(function truthTable, x, y, z reg.Register) reg.VecVirtual
