@@ -28,6 +28,14 @@ func (e *element) value(lane int) *big.Int {
 	return v
 }
 
+func (e element) hasZero() (has bool) {
+	reduce(&e)
+	for lane := range lanes {
+		has = has || e.get(lane) == number{}
+	}
+	return has
+}
+
 func TestTheFieldEqualsBigIntegersAtItsBounds(t *testing.T) { onEachProcessor(t, testField) }
 
 func testField(t *testing.T) {
@@ -45,12 +53,15 @@ func testField(t *testing.T) {
 	}{
 		"add": {add, (*big.Int).Add}, "subtract": {subtract, (*big.Int).Sub}, "multiply": {multiply, (*big.Int).Mul},
 		"reduce": {func(r, a, _ *element) { *r = *a }, func(_, a, _ *big.Int) *big.Int { return a }},
-		"square": {func(r, a, _ *element) { squareRepeatedly(r, a, 3) }, func(r, a, _ *big.Int) *big.Int { return r.Exp(a, big.NewInt(8), nil) }},
+		"square": {func(r, a, _ *element) { square(r, a); square(r, r); square(r, r) }, func(r, a, _ *big.Int) *big.Int { return r.Exp(a, big.NewInt(8), nil) }},
 		"invert": {func(r, a, _ *element) { *r = *a; invert(r) }, func(r, a, _ *big.Int) *big.Int { r.ModInverse(a, prime); return r }},
 	} {
 		for range 5000 {
 			var r element
 			a, b := draw(), draw()
+			if name == "invert" && a.hasZero() {
+				continue
+			}
 			op.ours(&r, &a, &b)
 			reduce(&r)
 			for lane := range lanes {

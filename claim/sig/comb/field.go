@@ -3,6 +3,8 @@ package comb
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"filippo.io/edwards25519/field"
 )
 
 const (
@@ -21,6 +23,13 @@ func numberOf(b []byte) (n number) {
 		n[i] = binary.LittleEndian.Uint64(b[8*i:])
 	}
 	return n
+}
+
+func (n number) bytes() (b [32]byte) {
+	for i, word := range n {
+		binary.LittleEndian.PutUint64(b[8*i:], word)
+	}
+	return b
 }
 
 func (n number) below(limit number) bool {
@@ -73,31 +82,21 @@ func inEveryLane(n number) (e element) {
 	return e
 }
 
-// squareRepeatedly raises a to the power 2^n, for n above 0.
-func squareRepeatedly(r, a *element, n int) {
-	for square(r, a); n > 1; n-- {
-		square(r, r)
-	}
-}
-
-// invert raises a to the power p - 2, by way of the powers 2^n - 1.
+// invert inverts every lane, of which none may be zero, or all become so. One inversion of their product by the
+// library is much quicker than the same 265 steps in vectors, each of which must wait for the last.
 func invert(a *element) {
-	var t, p2, p5, p10, p50, r element
-	extend := func(r, high *element, n int, low *element) {
-		squareRepeatedly(&t, high, n)
-		multiply(r, &t, low)
+	var each, earlier [lanes]field.Element
+	product := new(field.Element).One()
+	reduce(a)
+	for lane := range each {
+		encoded := a.get(lane).bytes()
+		_, _ = each[lane].SetBytes(encoded[:]) // fails only on a wrong length
+		earlier[lane] = *product
+		product.Multiply(product, &each[lane])
 	}
-	extend(&p2, a, 1, a)
-	extend(&r, &p2, 2, &p2)
-	extend(&p5, &r, 1, a)
-	extend(&p10, &p5, 5, &p5)
-	extend(&r, &p10, 10, &p10)
-	extend(&r, &r, 20, &r)
-	extend(&p50, &r, 10, &p10)
-	extend(&r, &p50, 50, &p50)
-	extend(&r, &r, 100, &r)
-	extend(&r, &r, 50, &p50)
-	// p - 2 is 250 ones, and then 01011.
-	extend(&r, &r, 2, a)
-	extend(a, &r, 3, &p2)
+	product.Invert(product)
+	for lane := lanes - 1; lane >= 0; lane-- {
+		a.set(lane, numberOf(earlier[lane].Multiply(&earlier[lane], product).Bytes()))
+		product.Multiply(product, &each[lane])
+	}
 }

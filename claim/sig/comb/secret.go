@@ -1,7 +1,6 @@
 package comb
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -43,9 +42,7 @@ func (w *Workspace) MultiplyBase(scalars [][32]byte) bool {
 			}
 		}
 		for i := range some {
-			for at, word := range points[i/lanes].encoding(i % lanes) {
-				binary.LittleEndian.PutUint64(some[i][8*at:], word)
-			}
+			some[i] = points[i/lanes].encoding(i % lanes).bytes()
 		}
 	}
 	return true
