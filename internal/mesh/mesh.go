@@ -26,6 +26,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/cuts"
 	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/pace"
 	"tallowreach.example/echomem/internal/mesh/packing"
 	"tallowreach.example/echomem/internal/mesh/protocol"
 	"tallowreach.example/echomem/internal/pack"
@@ -148,7 +149,7 @@ func Start(c Config) (*Mesh, error) {
 		Join:        func() error { return c.Registry.Join(c.Self) },
 		Arrivals:    m.arrivals,
 		AssumeReady: c.AssumeReady, NoTree: c.NoTree, Compress: c.Compress, Packer: m.packer, Wall: time.Now, Leapt: m.clock.leaps, Certificate: c.Certificate, Slow: m.slow,
-		Cores:      float64(runtime.NumCPU()),
+		Cores:      pace.Cores{Count: float64(runtime.NumCPU()), Which: affinity()},
 		Mending:    c.Store.Mending,
 		OldRecords: oldRecords(c.Registry.View(), time.Now()), Place: place(c), Ended: files.holders.Places, Moved: c.Moved, Rand: rand.New(rand.NewChaCha8(seed)), Log: c.Log,
 	})

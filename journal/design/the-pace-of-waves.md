@@ -34,12 +34,14 @@ A machine's crowding is its nodes for each core, times the claims a second. Shor
 The prototype could afford short waves at 20,000 and needed long ones at 42,000. Between those, in four steps, waves go from 59 to 175 ms, the second tree's wait from 50 to 200 ms, and a keeper's from 1 to 4 ms.
 The median is over nodes, as flow control's is. Beneath a root of the last release, nodes expect its waves of 175 ms.
 
-A node counts the nodes that name its host, or listen on loopback, and the cores that it may run on. So containers that name different hosts on one machine seem roomy, and get long waves only once the lab is strained.
+Nodes share cores if they name one host, or listen on loopback, and may run on the same set of cores. So containers that name different hosts on one machine seem roomy, and get long waves only once the lab is strained.
 
 ## What went wrong
 
 **The second root sent one block in 15 again.** It followed short waves by a timer, every 109 ms, and took any claim that it had held for 50 ms to be late. With waves of 59 ms, some are not.
 On 100 real nodes, each received 0.71 bytes for a byte of blocks, against 0.67 before. It now follows just as a wave has come, and counts lateness from the last that came.
+
+**Pinned nodes looked crowded.** Each node first divided the nodes on its host by its own cores, so six nodes with a core each seemed to share one. Nodes now name their cores, and the root counts those that name the same.
 
 **Following every second wave** left the children of a paused node 168 ms behind at p99 in the simulation, and they pulled up to 480 claims as they moved, where `TestAShortBreakIsMendedForAWholeSubtree` allows 300.
 Following every wave made that 100 ms and 260 claims, for eight more small frames a second at each node.

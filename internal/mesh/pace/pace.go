@@ -1,12 +1,13 @@
 // Package pace decides how long the lab's waves last.
 //
 // Short waves spread claims sooner, but each costs every node a wake-up and a heartbeat, which a machine with many nodes
-// to a core cannot afford. So nodes are counted up the first tree by how many share each of their cores. Its root takes
+// to a core cannot afford. So nodes are counted up the first tree by the cores that they share. Its root takes
 // the median, which keeps one crowded machine from slowing the rest, and its heartbeats bring the length back down.
 package pace
 
 import (
-	"maps"
+	"cmp"
+	"hash/crc32"
 	"math"
 	"net/netip"
 	"slices"
@@ -32,29 +33,38 @@ const (
 	hold = time.Second
 )
 
+// Cores is those on which a node may run. Nodes of one machine share theirs if Which is the same.
+type Cores struct {
+	Count float64
+	Which string
+}
+
 // Table is one node's part in setting the pace.
 type Table struct {
 	links *links.Table
-	cores float64
-	// perCore is how many nodes of a roster share each core of this machine.
-	roster  *roster.Roster
-	perCore uint16
+	cores Cores
+	// own is what this node says of itself on a roster.
+	roster *roster.Roster
+	own    wire.Sharing
 	// below is what each child in the first tree last said. subtree adds those and this node up, and is nil when out of date.
 	below   map[*links.Link][]wire.Sharing
 	subtree []wire.Sharing
+	// perCore is how many nodes share a core, for the subtree's median node.
+	perCore float64
 	// wave is 0 beneath a root that does not say. If this node chose it, it was last needed at neededAt.
 	wave, neededAt time.Duration
 }
 
-// New returns the Table of a node whose machine has so many cores.
-func New(t *links.Table, cores float64) *Table {
+// New returns the Table of a node that runs on some cores.
+func New(t *links.Table, cores Cores) *Table {
 	return &Table{links: t, cores: cores, below: map[*links.Link][]wire.Sharing{}}
 }
 
 // Tell fills in a heartbeat for a link of the first tree.
 func (t *Table) Tell(l *links.Link, heartbeat *wire.Heartbeat) {
 	if l.Dialled() {
-		heartbeat.Sharing = t.counts()
+		t.count()
+		heartbeat.Sharing = t.subtree
 	} else {
 		heartbeat.Wave = t.wave
 	}
@@ -72,7 +82,8 @@ func (t *Table) Hear(l *links.Link, heartbeat *wire.Heartbeat) {
 // Advance returns the Wave and the Crowding of links.Conditions, given whether this node leads the first tree, and the lab's claims a second.
 func (t *Table) Advance(leads bool, rate int) (wave time.Duration, crowding links.Crowding) {
 	if leads {
-		needed := waveFor(int(median(t.counts())) * (rate + wavesCost))
+		t.count()
+		needed := waveFor(t.perCore * float64(rate+wavesCost))
 		if now := t.links.Now(); needed >= t.wave || now >= t.neededAt+hold {
 			t.wave, t.neededAt = needed, now
 		}
@@ -84,15 +95,15 @@ func (t *Table) Advance(leads bool, rate int) (wave time.Duration, crowding link
 	return wave, links.Crowding(wave-ShortWave) / links.Crowding(LongWave-ShortWave)
 }
 
-func waveFor(claimsPerCore int) time.Duration {
-	step := math.Ceil(steps * float64(claimsPerCore-roomy) / (packed - roomy))
+func waveFor(claimsPerCore float64) time.Duration {
+	step := math.Ceil(steps * (claimsPerCore - roomy) / (packed - roomy))
 	return ShortWave + (LongWave-ShortWave)/steps*time.Duration(min(max(step, 0), steps))
 }
 
-// counts returns those of this node's subtree, from the least crowded on.
-func (t *Table) counts() []wire.Sharing {
+// count brings subtree and perCore up to date.
+func (t *Table) count() {
 	if r := t.links.Roster(); r != t.roster {
-		t.roster, t.perCore, t.subtree = r, perCore(r, t.cores), nil
+		t.roster, t.own, t.subtree = r, sharing(r, t.cores), nil
 	}
 	for l := range t.below {
 		if l.Closed() {
@@ -101,42 +112,59 @@ func (t *Table) counts() []wire.Sharing {
 		}
 	}
 	if t.subtree != nil {
-		return t.subtree
+		return
 	}
-	nodes := map[uint16]uint16{t.perCore: 1}
+	all := []wire.Sharing{t.own}
 	for _, counts := range t.below {
-		for _, c := range counts {
-			nodes[c.PerCore] += c.Nodes
+		all = append(all, counts...)
+	}
+	slices.SortFunc(all, func(a, b wire.Sharing) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Millicores, b.Millicores))
+	})
+	t.subtree = all[:1]
+	for _, c := range all[1:] {
+		last := &t.subtree[len(t.subtree)-1]
+		if last.Key == c.Key {
+			last.Nodes += c.Nodes
+		} else {
+			t.subtree = append(t.subtree, c)
 		}
 	}
-	for _, n := range slices.Sorted(maps.Keys(nodes)) {
-		t.subtree = append(t.subtree, wire.Sharing{Nodes: nodes[n], PerCore: n})
-	}
-	return t.subtree
+	t.perCore = medianPerCore(t.subtree)
 }
 
-func median(counts []wire.Sharing) (perCore uint16) {
+func perCore(c wire.Sharing) float64 {
+	if c.Millicores == 0 {
+		return 0
+	}
+	return 1000 * float64(c.Nodes) / float64(c.Millicores)
+}
+
+func medianPerCore(counts []wire.Sharing) float64 {
 	rest := 0
 	for _, c := range counts {
 		rest += int(c.Nodes)
 	}
-	for _, c := range counts {
+	for _, c := range slices.SortedFunc(slices.Values(counts), func(a, b wire.Sharing) int { return cmp.Compare(perCore(a), perCore(b)) }) {
 		rest -= 2 * int(c.Nodes)
 		if rest < 0 {
-			return c.PerCore
+			return perCore(c)
 		}
 	}
 	return 0
 }
 
-// perCore returns the nearest whole number. Any node with a loopback address is on this machine, whatever host it names.
-func perCore(r *roster.Roster, cores float64) uint16 {
-	here := 0
+// sharing returns what a node says of itself. Any node with a loopback address is on this machine, whatever host it names.
+func sharing(r *roster.Roster, cores Cores) wire.Sharing {
+	here, machine := 0, r.Self.Host
 	for i := range r.Nodes {
 		address, _ := netip.ParseAddrPort(r.Nodes[i].Address)
 		if r.Nodes[i].Host == r.Self.Host || address.Addr().IsLoopback() {
-			here++
+			here, machine = here+1, min(machine, r.Nodes[i].Host)
 		}
 	}
-	return uint16(math.Round(float64(here) / cores))
+	if float64(here) <= cores.Count {
+		return wire.Sharing{Nodes: 1}
+	}
+	return wire.Sharing{Nodes: 1, Key: crc32.ChecksumIEEE([]byte(machine+cores.Which)) | 1, Millicores: uint32(1000 * cores.Count)}
 }

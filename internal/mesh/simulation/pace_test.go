@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -11,12 +12,26 @@ import (
 
 func everyRank(int) bool { return true }
 
-func (n *node) cores() float64 {
-	neighbours := float64(n.w.nodes) / float64(n.w.hosts)
-	if n.w.crowded != nil && n.w.crowded(n.rank) {
-		return neighbours / 100
+func (n *node) cores() pace.Cores {
+	switch {
+	case n.w.pinned != nil:
+		return pace.Cores{Count: 1, Which: fmt.Sprint(n.w.pinned(n.rank))}
+	case n.w.crowded != nil && n.w.crowded(n.rank):
+		return pace.Cores{Count: 0.01, Which: fmt.Sprint(n.rank)}
 	}
-	return neighbours
+	return pace.Cores{Count: math.Inf(1)}
+}
+
+func TestNodesThatArePinnedApartAreNotCrowded(t *testing.T) {
+	t.Parallel()
+	for wave, cores := range map[time.Duration]int{pace.ShortWave: 21, pace.LongWave: 1} {
+		t.Run(fmt.Sprint(cores, " cores"), func(t *testing.T) {
+			w := running(t, setup{nodes: 21, hosts: 1, pinned: func(rank int) int { return rank % cores }})
+			w.rate, w.citesHeld = 1600, true
+			w.run(2 * time.Second)
+			w.spreadsIn(wave)
+		})
+	}
 }
 
 func (w *world) spreadsIn(wave time.Duration, dead ...*node) {
