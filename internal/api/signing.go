@@ -14,6 +14,9 @@ const (
 	turnBytes, smallBatch = 1 << 20, 16 << 10
 	// slowUpload is how long a batch may keep its place in the lab's window while the node waits for its body.
 	slowUpload = 400 * time.Millisecond
+	// A batch lets others run after each signingSlice, for a node with one core. A commit or a merge then takes 10 ms, so
+	// with much shorter slices batches would all but stop meanwhile.
+	signingSlice = 3 * time.Millisecond
 )
 
 // A turnReader has a batch signed in its agent's turns, which leave a core to other work: side by side, dozens of
@@ -24,6 +27,8 @@ type turnReader struct {
 	arrived bytes.Buffer
 	ended   bool
 	waited  time.Duration
+
+	yieldedAt time.Time
 }
 
 func (r *turnReader) Read(p []byte) (int, error) {
@@ -31,8 +36,10 @@ func (r *turnReader) Read(p []byte) (int, error) {
 		if err := r.fill(); err != nil {
 			return 0, err
 		}
-	} else if r.body.call.turn != nil {
-		runtime.Gosched() // for a node with one core
+		r.yieldedAt = time.Now()
+	} else if r.body.call.turn != nil && time.Since(r.yieldedAt) >= signingSlice {
+		runtime.Gosched()
+		r.yieldedAt = time.Now()
 	}
 	return r.arrived.Read(p)
 }
