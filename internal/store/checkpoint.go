@@ -54,6 +54,9 @@ const (
 	backlogCheckpointBytes, backlogUncoveredLog = 32 << 20, 256 << 20
 	// While ingest is reading the disk, a commit is about 6,000 claims, which an ordinary disk replays in two seconds.
 	coldCheckpointBytes = 3 << 19
+	// Live claims that come fast get commits as large as a backlog's, if those would else be closer than this.
+	// So a crash costs about as much as being down for this much longer.
+	leastCheckpointGap = 10 * time.Second
 	// A backlog has ended once no large batch has come for so long.
 	backlogLasts = 2 * time.Second
 
@@ -83,6 +86,8 @@ type checkpoints struct {
 	committed atomic.Uint64 // the last one that succeeded has at least so many claims
 	// jitter scales their size. Nodes take the same claims, and would else all flush at once.
 	jitter float64
+	// gapEnds is when the leastCheckpointGap after the last one is over, or nil.
+	gapEnds atomic.Pointer[time.Time]
 
 	backlog     atomic.Bool
 	backlogEnds atomic.Pointer[time.Timer]
@@ -97,10 +102,22 @@ func (c *checkpoints) noteBacklog() {
 	}
 }
 
+// startGap follows each checkpoint. Its timer keeps no closed store in memory.
+func (c *checkpoints) startGap() {
+	gap, wanted := time.Duration(c.jitter*float64(leastCheckpointGap)), c.wanted
+	c.gapEnds.Store(new(time.Now().Add(gap)))
+	time.AfterFunc(gap, func() { signal(wanted) })
+}
+
+func (c *checkpoints) inGap() bool {
+	ends := c.gapEnds.Load()
+	return ends != nil && time.Until(*ends) > 0
+}
+
 // due reports whether that many checkpoints' worth has gathered. Any number but 1 is of a backlog's.
 func (c *checkpoints) due(times float64) bool {
 	memory, log := float64(liveCheckpointBytes), float64(liveUncoveredLog)
-	if times != 1 || c.backlog.Load() {
+	if times != 1 || c.backlog.Load() || c.inGap() && !c.cold() {
 		memory, log = max(float64(backlogCheckpointBytes-c.pool.Size().Memory), memory), backlogUncoveredLog
 	} else if c.cold() {
 		memory = coldCheckpointBytes
@@ -162,6 +179,7 @@ func (c *checkpoints) takeLocked() error {
 		err = c.health.judgeWrite(commit())
 	}
 	if err == nil {
+		c.startGap()
 		c.writer.frozen.Store(0)
 		c.committed.Store(folded)
 		err = c.logDrop()
