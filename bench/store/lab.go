@@ -48,8 +48,12 @@ func openLab(dir string, agents int) (*lab, error) {
 
 func foundLab(dir string, agents int) (_ *cluster.Cluster, err error) {
 	plan := cluster.Plan{Nodes: 1, AgentsPerNode: agents}
-	if *cutShare > 0 || *leafRate > 0 {
+	if *leafRate > 0 {
+		plan.Nodes = 4
+	} else if *cutShare > 0 {
 		plan.Nodes = 3
+	}
+	if plan.Nodes > 1 {
 		if plan.Port, releasePorts, err = cluster.ReservePorts(2 * plan.Nodes); err != nil {
 			return nil, err
 		}

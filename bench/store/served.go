@@ -154,7 +154,7 @@ func (s *served) runPhase(ctx context.Context, rate int) error {
 	began, first, firstRead := time.Now(), s.held.Load(), len(s.reads)
 	var readers sync.WaitGroup
 	readers.Go(func() { s.offerReads(ctx, &readers, began, rate) })
-	lags, err := s.sendWavesFrom(ctx, began, waves)
+	lags, err := s.sendWavesFrom(ctx, began, waves, time.Second)
 	took := time.Since(began).Seconds()
 	readers.Wait()
 	after, usageErr := s.machine.usage()
@@ -179,11 +179,11 @@ func (s *served) runPhase(ctx context.Context, rate int) error {
 	return errors.Join(err, usageErr)
 }
 
-// sendWavesFrom sends all the waves that are due in one call, as a link would, and gives up on those that the phase leaves no time for.
-func (s *served) sendWavesFrom(ctx context.Context, began time.Time, waves []wave) (lags []time.Duration, err error) {
+// sendWavesFrom sends all the waves that are due in one call, as a link would, and gives up on those that the phase and a grace leave no time for.
+func (s *served) sendWavesFrom(ctx context.Context, began time.Time, waves []wave, grace time.Duration) (lags []time.Duration, err error) {
 	const mostAtOnce = 10
 	due := func(i int) time.Time { return began.Add(time.Duration(i+1) * *waveEvery) }
-	for len(lags) < len(waves) && time.Since(began) < *phaseFor+time.Second {
+	for len(lags) < len(waves) && time.Since(began) < *phaseFor+grace {
 		time.Sleep(time.Until(due(len(lags))))
 		var lines []byte
 		end := len(lags)
