@@ -164,7 +164,7 @@ func (r *blockReader) varint() int {
 // followed by r.suffix().
 func (r *blockReader) seek(key []byte) (found, equal bool) {
 	matched := 0 // the common prefix of key and the last entry, which is below it
-	for r.step() {
+	for ; r.step(); r.skipBelow(matched, key[matched]) {
 		if r.shared > matched {
 			continue
 		}
@@ -181,6 +181,21 @@ func (r *blockReader) seek(key []byte) (found, equal bool) {
 		}
 	}
 	return false, false
+}
+
+// skipBelow passes the entries of unchanged lengths that their first new byte shows to be below a key. That has so many
+// bytes in common with the present entry, and then one that is greater. Only step may follow.
+func (r *blockReader) skipBelow(matched int, next byte) {
+	block, end, entries := r.block, r.end, r.entries
+	unmatched, fixed := r.keyLen-matched, 1+r.valueLen
+	for ; end+1 < len(block); entries++ {
+		suffix := int(bits.RotateLeft8(block[end], -2)) // any flag makes it long
+		if suffix >= longSuffix || suffix > unmatched || suffix == unmatched && block[end+1] >= next || end+fixed+suffix > len(block) {
+			break
+		}
+		end += fixed + suffix
+	}
+	r.end, r.entries = end, entries
 }
 
 // eachEntry calls fn with every entry of a block.

@@ -10,9 +10,9 @@ type fences struct {
 	heads []uint64
 	ends  []uint32 // of each key in keys
 	keys  []byte
-	// least is the first head, and density the fences for each step of head from there. compact sets them.
-	least   uint64
-	density float64
+	// These are the first and last heads, and the fences for each step of head between them. compact sets them.
+	least, greatest uint64
+	density         float64
 }
 
 func (f *fences) add(key []byte) {
@@ -23,7 +23,7 @@ func (f *fences) add(key []byte) {
 // compact gives back the spare room that add leaves.
 func (f *fences) compact() {
 	last := len(f.heads) - 1
-	*f = fences{slices.Clone(f.heads), slices.Clone(f.ends), slices.Clone(f.keys), f.heads[0], float64(last) / (float64(f.heads[last]-f.heads[0]) + 1)}
+	*f = fences{slices.Clone(f.heads), slices.Clone(f.ends), slices.Clone(f.keys), f.heads[0], f.heads[last], float64(last) / (float64(f.heads[last]-f.heads[0]) + 1)}
 }
 
 // nearGuess is how far from its guess a fence is first looked for.
@@ -43,7 +43,14 @@ func (f *fences) key(i int) []byte {
 // floor returns the last fence that is not above key, or 0 if all are. f must
 // not be empty.
 func (f *fences) floor(key []byte, head uint64) int {
+	last := len(f.heads) - 1
+	if last == 0 || head > f.greatest {
+		return last
+	}
 	guess := f.guess(head)
+	if f.heads[guess] < head && head < f.heads[guess+1] {
+		return guess
+	}
 	from, to := max(guess-nearGuess, 0), min(guess+nearGuess, len(f.heads))
 	if from > 0 && f.heads[from] >= head {
 		from = 0

@@ -103,6 +103,9 @@ func (g *Graph) Label(a Anchor, buffer *[]byte) (uint64, error) {
 	return label, err
 }
 
+// PrefetchLabel starts to load what Label will read.
+func (g *Graph) PrefetchLabel(a Anchor) { g.column.Prefetch(offsetOf(uint64(a))) }
+
 // eachBeneath calls fn for what an anchor of several roots lists.
 func (g *Graph) eachBeneath(a Anchor, buffer *[]byte, fn func(anchor uint64)) error {
 	_, list, err := g.open(a, buffer)

@@ -110,6 +110,7 @@ func (a *Ahead) place(ix *Index, e *Entry) error {
 			return err
 		} else if len(e.Parents) > 1 {
 			ix.Graph.Want(parent.Origins, &a.sets)
+			ix.prefetchOldest(parent)
 		}
 	}
 	if !e.states() {

@@ -29,6 +29,18 @@ func (ix *Index) oldest(r *Row, buffer *[]byte) (clock uint64, err error) {
 	return s.Clock, err
 }
 
+// prefetchOldest starts to load what oldest will read first.
+func (ix *Index) prefetchOldest(r *Row) {
+	switch seq, one := r.Anchor.OnlyRoot(); {
+	case !one:
+		ix.Graph.PrefetchLabel(r.Anchor)
+	case r.Kind != claim.Observe:
+		ix.rows.Prefetch(seq * rowSize)
+	case r.note != 0:
+		ix.notes.Prefetch(r.note.offset())
+	}
+}
+
 // labelOf returns the label of an anchor over those parents that have been read. It notes in each what it has read for it.
 func (ix *Index) labelOf(parents []Row, buffer *[]byte) (label uint64, err error) {
 	oldest := uint64(math.MaxUint64)
