@@ -5,18 +5,20 @@ import (
 	"slices"
 )
 
-// A block's filter has a bit for each run of two, of three and of five bytes in its subjects. Runs of three
-// alone would not do: a few hundred subjects hold most runs of three digits.
+// A block's filter has a bit for each run of five and of three bytes in its subjects, and two for each run of two. Runs of three
+// alone would not do: a few hundred subjects hold most runs of three digits. So the runs of five have their bits to themselves.
 //
 // A search tests a few bits of every filter, so filters are stored by bit and not by block. Blocks fill shelves, and a
 // shelf has one word for each bit, which says what blocks have it. The words are cut into slices. The filters table maps a
 // slice's number and a shelf's first block to how many seqs the shelf spans, and the words. So each bit costs a search
 // one scan, of a 256th of the table. A block whose shelf has no entry, as the last has none yet, may hold anything.
 const (
-	filterBitsLog = 14
-	shelfBlocks   = 32
-	sliceWords    = 64
-	wordSize      = shelfBlocks / 8
+	longBitsLog, shortBitsLog = 14, 13
+	longBits, shortBits       = 1 << longBitsLog, 1 << shortBitsLog
+
+	shelfBlocks = 32
+	sliceWords  = (longBits + shortBits) / 256
+	wordSize    = shelfBlocks / 8
 )
 
 // eachProbe calls fn with the bit of each run in a text. So a word's bits are among those of any text that holds it.
@@ -26,13 +28,15 @@ func eachProbe(text []byte, fn func(probe uint64)) {
 	for i, c := range text {
 		window = window<<8 | uint64(c)
 		if i >= 1 {
-			fn(window & (1<<16 - 1) * scatter >> (64 - filterBitsLog))
+			hash := (window&(1<<16-1) | 1<<24) * scatter
+			fn(longBits + hash>>(64-shortBitsLog))
+			fn(longBits + hash<<shortBitsLog>>(64-shortBitsLog))
 		}
 		if i >= 2 {
-			fn(window & (1<<24 - 1) * scatter >> (64 - filterBitsLog))
+			fn(longBits + window&(1<<24-1)*scatter>>(64-shortBitsLog))
 		}
 		if i >= 4 {
-			fn(window & (1<<40 - 1) * scatter >> (64 - filterBitsLog))
+			fn(window & (1<<40 - 1) * scatter >> (64 - longBitsLog))
 		}
 	}
 }
@@ -46,7 +50,7 @@ func (w *Writer) shelve(closed *Block) error {
 		return nil
 	}
 	w.shelf = nil
-	words, room := new([1 << filterBitsLog]uint32), new(BlockRoom)
+	words, room := new([longBits + shortBits]uint32), new(BlockRoom)
 	for place, block := range shelf {
 		b, err := w.Block(block, room)
 		if err != nil {
