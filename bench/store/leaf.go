@@ -18,7 +18,7 @@ import (
 	"tallowreach.example/echomem/internal/tools/load"
 )
 
-var leafRate = flag.Int("leaf", 0, "at the end, run four nodes with copies of the store, give the first root so many claims a second, and report the leaves' CPU")
+var leafRate = flag.Int("leaf", 0, "at the end, run four nodes with copies of the store, give the second root so many claims a second, and report the leaves' CPU")
 
 // leafWarmup is the part of a phase that is not timed. In it the leaf meets every signer, and loads its filters.
 const leafWarmup = 8 * time.Second
@@ -52,7 +52,7 @@ func runLeaf(l *lab, a *author) error {
 	})
 }
 
-// rootAndLeaves waits for both trees. Their roots are the only nodes that lack an uplink.
+// rootAndLeaves waits for both trees. It returns the second's root, since the first's packs only what reaches it from a peer.
 func (l *lab) rootAndLeaves(ctx context.Context) (root cluster.Node, leaves []cluster.Node, err error) {
 	ctx, cancel := context.WithTimeout(ctx, leafPatience)
 	defer cancel()
@@ -62,9 +62,9 @@ func (l *lab) rootAndLeaves(ctx context.Context) (root cluster.Node, leaves []cl
 			switch status, err := n.Client(0).Status(ctx); {
 			case err != nil:
 				return root, nil, err
-			case status.Uplink == "":
+			case status.SecondUplink == "":
 				root = n
-			case status.SecondUplink != "":
+			case status.Uplink != "":
 				leaves = append(leaves, n)
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
+	"sync"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -37,7 +37,7 @@ func ArchiveTime(n int) uint64 { return firstAt + uint64(n)*uint64(ClaimGap.Micr
 
 var (
 	firstAt = uint64(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro())
-	prose   = strings.Repeat("the parser reads past the end of its buffer when a length field is negative; ", 200)
+	prose   = sync.OnceValue(func() string { return fewWords(rand.New(rand.NewPCG(1, 1))) })
 )
 
 // topic identifies a finding. A verdict beyond the common ones is unique.
@@ -157,8 +157,9 @@ func (a Archive) content(n int, p outline) claim.Claim {
 	s := a.topic(p)
 	c.Subject, c.Verdict = subjectText(s.subject), verdictText(s.verdict)
 	if a.Large {
-		c.Body = prose[:min(len(prose), int(-800*math.Log(1-d.roll())))]
-		c.Evidence = []claim.Evidence{{URI: fmt.Sprintf("s3://triage/crash-%016x.bin", d.Uint64()), SHA256: []byte(prose[:32])}}
+		text := prose()[int(d.roll()*float64(len(prose())-longestBody)):]
+		c.Body = text[:min(longestBody, int(-800*math.Log(1-d.roll())))]
+		c.Evidence = []claim.Evidence{{URI: fmt.Sprintf("s3://triage/crash-%016x.bin", d.Uint64()), SHA256: []byte(text[:32])}}
 	}
 	return c
 }
