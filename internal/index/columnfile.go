@@ -114,7 +114,8 @@ func (p *paging) fill(from, meant, span uint64) (fits bool) {
 	c, row := p.column, uint64(p.column.spec.Row)
 	packer := packers.Get().(*packer)
 	defer packers.Put(packer)
-	for p.pages, p.end = p.pages[:0], from; meant+span <= c.length; meant += span {
+	p.pages, p.end = slices.Grow(p.pages[:0], int((c.length-from)/span)*pageSize), from
+	for ; meant+span <= c.length; meant += span {
 		start := len(p.pages)
 		p.pages = append(p.pages, make([]byte, pageSize)...)
 		if c.spec.Fields == nil {

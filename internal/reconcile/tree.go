@@ -136,14 +136,15 @@ func (v *view) fold(s span, added []claim.ID) (summary, error) {
 			}
 		}
 	}
-	for first, i := 0, 0; i <= fanOut; i++ {
+	for first, gained, i := 0, 0, 0; i <= fanOut; i++ {
 		if changed[i] {
+			gained += len(shares[i])
 			continue
 		}
-		if err := v.refoldChildren(s, &n, first, i); err != nil {
+		if err := v.refoldChildren(s, &n, first, i, gained); err != nil {
 			return summary{}, err
 		}
-		first = i + 1
+		first, gained = i+1, 0
 	}
 	if n.count() <= maxLeaf {
 		v.source.PutNode(s.appendTo(nil), nil)
@@ -161,12 +162,12 @@ func (v *view) refold(s span) (summary, error) {
 	return v.build(s, ids), nil
 }
 
-// refoldChildren is refold for the children of s from first up to end, in one scan.
-func (v *view) refoldChildren(s span, n *node, first, end int) error {
+// refoldChildren is refold for the children of s from first up to end, which have gained so many ids, in one scan.
+func (v *view) refoldChildren(s span, n *node, first, end, gained int) error {
 	if first == end {
 		return nil
 	}
-	v.buffer = slices.Grow(v.buffer[:0], (end-first)*maxLeaf)
+	v.buffer = slices.Grow(v.buffer[:0], (end-first)*maxLeaf+gained)
 	err := v.scan(s, s.child(first).first, func(id claim.ID) bool {
 		if s.childOf(id) >= end {
 			return false
