@@ -35,7 +35,7 @@ const (
 // of returns a list's findings in order.
 func (o order) of(l tally.Falling) byBirth {
 	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) error {
-		members, all, err := o.membersOf(l, mostSorted)
+		members, all, err := o.membersOf(l, mostSorted, from)
 		if !all && err == nil {
 			passed := 0
 			siftErr := o.sifted(l)(from, func(b tally.Birth, finding uint64) bool {
@@ -45,7 +45,7 @@ func (o order) of(l tally.Falling) byBirth {
 				passed++
 				if passed == mostSifted/betweenPauses {
 					from = b
-					members, all, err = o.membersOf(l, mostNarrow)
+					members, all, err = o.membersOf(l, mostNarrow, from)
 				}
 				return !all && err == nil && fn(b, pause)
 			})
@@ -54,32 +54,76 @@ func (o order) of(l tally.Falling) byBirth {
 		if !all || err != nil {
 			return err
 		}
-		return o.sorted(members, from, fn)
+		return o.sortedAsWanted(members, from, fn)
 	}
 }
 
-// membersOf returns a list's living findings, if it has no more than so many and they are soon read.
-func (o order) membersOf(l tally.Falling, most int) (members []member, all bool, err error) {
+// reaching is the index's Reaching, for a list that may be put in order.
+func (v *View) reaching(count, cited int) tally.Falling {
+	return v.Index.ReachingWithBounds(count, cited, func(b tally.Birth) { v.bound = b })
+}
+
+// shortList is all of a list's findings.
+type shortList struct {
+	read []member // these live
+	// Of the rest, only a bound is known for each birth's Clock.
+	unread []tally.Birth
+}
+
+// membersOf returns a list's findings, if it has no more than so many and they are soon read. It leaves unread those that surely come after a birth.
+func (o order) membersOf(l tally.Falling, most int, from tally.Birth) (members shortList, all bool, err error) {
 	began, listed := time.Now(), []member(nil)
+	short := func() bool { return len(listed)+len(members.unread) <= most && time.Since(began) < mostSortTime }
 	err = l(math.MaxUint64, func(finding uint64) bool {
-		if listed = append(listed, member{Birth: tally.Birth{Finding: finding}}); o.Card != nil && len(listed) <= mostSorted {
+		if b := o.bound; b.Finding == finding && b.Clock != 0 && b.Clock < from.Clock {
+			members.unread = append(members.unread, b)
+			return short()
+		}
+		listed = append(listed, member{Birth: tally.Birth{Finding: finding}})
+		if o.Card != nil && len(listed) <= mostSorted {
 			listed[len(listed)-1].card = new(*o.Card)
 		}
-		return len(listed) <= most && time.Since(began) < mostSortTime
+		return short()
 	})
-	defer func() { o.Card = nil }()
-	for i := 0; err == nil && len(listed) <= most && time.Since(began) < mostSortTime; i++ {
+	o.Card = nil
+	for i := 0; err == nil && short(); i++ {
 		if i == len(listed) {
 			return members, true, nil
 		}
-		m, lives := listed[i], false
-		o.Card = m.card
-		if m.Birth, lives, err = o.birthOf(m.Finding); lives {
-			members = append(members, m)
-		}
-		err = cmp.Or(err, o.Pace(i))
+		members.read, err = o.appendIfLiving(members.read, listed[i], i)
 	}
-	return nil, false, err
+	return shortList{}, false, err
+}
+
+// appendIfLiving reads the birth of the ith member.
+func (o order) appendIfLiving(members []member, m member, i int) ([]member, error) {
+	o.Card = m.card
+	birth, lives, err := o.birthOf(m.Finding)
+	o.Card = nil
+	if lives {
+		members = append(members, member{birth, m.card})
+	}
+	return members, cmp.Or(err, o.Pace(i))
+}
+
+// sortedAsWanted is a byBirth of a short list. It reads births by falling bound, and lists whatever is newer than all that are unread.
+func (o order) sortedAsWanted(l shortList, from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+	const firstRound = 128
+	slices.SortFunc(l.unread, func(a, b tally.Birth) int { return cmp.Compare(b.Clock, a.Clock) })
+	more := true
+	for round := firstRound; more && err == nil && len(l.read)+len(l.unread) > 0; round *= 2 {
+		for i := 0; i < round && len(l.unread) > 0; i++ {
+			if l.read, err = o.appendIfLiving(l.read, member{Birth: l.unread[0]}, i); err != nil {
+				return err
+			}
+			l.unread = l.unread[1:]
+		}
+		slices.SortFunc(l.read, member.compare)
+		sure := sort.Search(len(l.read), func(i int) bool { return len(l.unread) > 0 && l.read[i].Clock <= l.unread[0].Clock })
+		err = o.sorted(l.read[:sure], from, func(b tally.Birth, finding uint64) bool { more = fn(b, finding); return more })
+		l.read = l.read[sure:]
+	}
+	return err
 }
 
 // member is a finding of a short list, with its card if the list gave one.
@@ -90,10 +134,9 @@ type member struct {
 
 func (a member) compare(b member) int { return a.Compare(b.Birth) }
 
-// sorted is a byBirth of some members. It reads ids, which take the longest, only as far as they are wanted.
+// sorted is a byBirth of members that are in order. It reads ids, which take the longest, only as far as they are wanted.
 func (o order) sorted(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
 	members = slices.DeleteFunc(members, func(m member) bool { return m.Clock > from.Clock })
-	slices.SortFunc(members, member.compare)
 	more := true
 	give := func(b tally.Birth, finding uint64) bool { more = fn(b, finding); return more }
 	for len(members) > 0 && more && err == nil {

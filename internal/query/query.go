@@ -80,6 +80,7 @@ type View struct {
 	loadedSeq uint64
 	Card      *tally.Card            // of the finding in hand, if its list came with cards
 	entry     tally.SubjectEntry     // likewise
+	bound     tally.Birth            // of the last finding whose list came with one for its birth
 	judged    map[claim.ID]judgement // beforehand
 	ahead     retractionsAhead
 	Followed  Stage // the last that a watch came to

@@ -110,7 +110,7 @@ func (r *ranking) band(high int) (low int, candidates tally.Falling) {
 	if low < 2 && r.search.Wanted() {
 		return low, r.searched(&r.search)
 	}
-	return low, r.OrLinked(r.Threshold, r.Index.Reaching(max(low, r.Witnesses()), r.MinCited))
+	return low, r.OrLinked(r.Threshold, r.reaching(max(low, r.Witnesses()), r.MinCited))
 }
 
 // listBand lists some of the counts from the present one down to another, and moves on past those.

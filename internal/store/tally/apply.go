@@ -244,7 +244,7 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	w.heedKeys(r, &h, before, s)
 	w.heedAge(r.Finding, &h, before, s)
 	r.note, h.LastStep = w.appendStep(r.Finding, s), r.Seq
-	w.postLevels(r.Finding, &before.Sum, &s.Sum)
+	w.postLevels(r.Finding, h.Eldest, &before.Sum, &s.Sum)
 	if h.Claims == 1 {
 		h.Topic = before.topic
 	}

@@ -51,6 +51,23 @@ type Eldest struct {
 	Since      uint64 // the epoch at which the birth last moved, or 0
 }
 
+// unkeptOfBound is the bits of a clock that a bound leaves out: about 17 s.
+const unkeptOfBound = 24
+
+// appendBound appends a rough clock that no birth of the finding has exceeded, or nothing if its birth has moved.
+func (e Eldest) appendBound(b []byte) []byte {
+	if e.Since != 0 {
+		return b
+	}
+	return binary.AppendUvarint(b, e.Clock>>unkeptOfBound)
+}
+
+// boundIn undoes appendBound, unless a drop may have raised the birth since.
+func (ix *Index) boundIn(finding uint64, b []byte) (clock uint64, known bool) {
+	rough, size := binary.Uvarint(b)
+	return rough<<unkeptOfBound | (1<<unkeptOfBound - 1), size > 0 && finding >= ix.rebornBelow
+}
+
 // EachBirth calls fn, newest first and from one on, for the Rough births that findings have or have had, until it returns false.
 func (ix *Index) EachBirth(from Birth, fn func(rough Birth, finding uint64) bool) error {
 	return ix.births.Scan(from.Rough().appendKey(nil), nil, func(key, _ []byte) bool {
@@ -128,6 +145,7 @@ func (w *Writer) rebirth(finding uint64, doomed *seqset.Set) error {
 		return err
 	}
 	eldest.Since = Epoch(w.Claims(), w.tip.Dropped+doomed.Len())
+	w.rebornBelow = max(w.rebornBelow, finding+1)
 	w.moveBirth(finding, &h, eldest)
 	w.putHead(finding, &h, &index.Hint{})
 	return nil

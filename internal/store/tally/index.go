@@ -94,6 +94,7 @@ type unposted struct {
 	tail openBlock // the catalogue's last
 	page []uint32  // the signer of each claim in the last page
 
+	rebornBelow    uint64 // no drop has raised the birth of this finding or a later one
 	retractedBelow uint64 // no retraction has this seq or a higher one
 	linkedBelow    uint64 // nor any step of a link that may hold
 	salt           salt

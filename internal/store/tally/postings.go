@@ -25,7 +25,7 @@ const (
 	// These fall.
 	listOfBlocks     // the catalogue's blocks
 	listOfVerdict    // those that have a verdictNumber
-	listOfOwnSize    // the findings whose Own has reached a size
+	listOfOwnSize    // the findings whose Own has reached a size; the value may bound the birth
 	listOfCitedLevel // the findings whose Cited has, after their first claim
 	listOfFirstLevel // the blocks with findings whose Cited had with their first claim; the value lists them
 )
@@ -87,9 +87,9 @@ func LevelTop(level int) int {
 
 // postLevels enters a finding in the list of each level that it has newly reached.
 // A step adds at most one to Own, so each size of that can have a list. Cited may grow by thousands.
-func (w *Writer) postLevels(finding uint64, before, after *Sum) {
+func (w *Writer) postLevels(finding uint64, eldest Eldest, before, after *Sum) {
 	if after.Own.Size > max(before.Own.Size, 1) {
-		w.post(listOfOwnSize, uint64(after.Own.Size), finding, nil)
+		w.post(listOfOwnSize, uint64(after.Own.Size), finding, eldest.appendBound(make([]byte, 0, 8)))
 	}
 	for l := Level(int(before.Cited.Size)) + 1; l <= Level(int(after.Cited.Size)); l++ {
 		w.post(listOfCitedLevel, uint64(l), finding, nil)
@@ -101,18 +101,28 @@ type Falling func(from uint64, fn func(finding uint64) bool) error
 
 // Reaching lists every finding that could have such a count and cited.
 func (ix *Index) Reaching(count, cited int) Falling {
+	return ix.ReachingWithBounds(count, cited, func(Birth) {})
+}
+
+// ReachingWithBounds is Reaching. Just before it lists a finding, it may give note a Clock that none of that finding's births exceeds.
+func (ix *Index) ReachingWithBounds(count, cited int, note func(Birth)) Falling {
 	switch {
 	case Level(count) > 0:
-		return ix.posted(listOfOwnSize, count)
+		return ix.posted(listOfOwnSize, count, note)
 	case Level(cited) > 0:
-		return either(ix.startedAt(Level(cited)), ix.posted(listOfCitedLevel, Level(cited)))
+		return either(ix.startedAt(Level(cited)), ix.posted(listOfCitedLevel, Level(cited), note))
 	}
 	return ix.All()
 }
 
-func (ix *Index) posted(kind listKind, level int) Falling {
+func (ix *Index) posted(kind listKind, level int, note func(Birth)) Falling {
 	return func(from uint64, fn func(uint64) bool) error {
-		return ix.eachPosting(kind, uint64(level), from, func(finding uint64, _ []byte) bool { return fn(finding) })
+		return ix.eachPosting(kind, uint64(level), from, func(finding uint64, value []byte) bool {
+			if clock, known := ix.boundIn(finding, value); known {
+				note(Birth{Clock: clock, Finding: finding})
+			}
+			return fn(finding)
+		})
 	}
 }
 

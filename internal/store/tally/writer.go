@@ -70,7 +70,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	if len(meta) == 0 {
 		w.salt = salt{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()}
 	} else {
-		n := make([]uint64, 3+2*len(w.signers.ids))
+		n := make([]uint64, 4+2*len(w.signers.ids))
 		tail, err := readNumbers(meta, w.salt[:])
 		if err == nil {
 			tail, err = readNumbers(tail, n)
@@ -85,9 +85,9 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		if err != nil {
 			return nil, err
 		}
-		w.findingCount, w.base = n[0], timeBase(n[1])
+		w.findingCount, w.base, w.rebornBelow = n[0], timeBase(n[1]), n[3]
 		for i := range w.signers.ids {
-			claims, bytes := n[3+2*i], n[4+2*i]
+			claims, bytes := n[4+2*i], n[5+2*i]
 			w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes})
 			if claims&1 == 1 {
 				w.signers.retracted.Add(uint32(i))
@@ -100,10 +100,10 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	return w, cmp.Or(w.loadPage(), w.loadCitations(), w.loadLinks())
 }
 
-// Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, for each
+// Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, rebornBelow, for each
 // enrolment its usage and whether it has retracted, and the catalogue's last shelf and block.
 func (w *Writer) Meta() []byte {
-	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base), uint64(len(w.shelf)))
+	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base), uint64(len(w.shelf)), w.rebornBelow)
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
