@@ -19,6 +19,7 @@ import (
 type Words struct {
 	words    [][]byte            // folded, longest first
 	verdicts map[string][][]byte // each run of words as it was typed, which could be a verdict, with its words
+	probes   tally.Probes        // of the words, once blocks have been searched
 	// ID is the text, if it could be the start of a finding's id or of a claim's hash.
 	// named is the findings that it then names, in ascending order.
 	ID    string
@@ -81,14 +82,18 @@ func (s *Words) mayMatch(ix tally.Index, blocks []tally.Shelved) (wanted []tally
 		with, number, err := ix.BlocksWithVerdict(blocks, verdict)
 		if err == nil && len(with) > 0 {
 			verdicts[number] = append(verdicts[number], words...)
-			with, err = ix.MayHold(with, slices.DeleteFunc(slices.Clone(s.words), func(word []byte) bool { return among(words, word) }))
+			others := slices.DeleteFunc(slices.Clone(s.words), func(word []byte) bool { return among(words, word) })
+			with, err = ix.MayHold(with, tally.ProbesOf(others))
 		}
 		if err != nil {
 			return nil, nil, err
 		}
 		wanted = append(wanted, with...)
 	}
-	blocks, err = ix.MayHold(blocks, s.words)
+	if s.probes == nil {
+		s.probes = tally.ProbesOf(s.words)
+	}
+	blocks, err = ix.MayHold(blocks, s.probes)
 	wanted = append(wanted, blocks...)
 	slices.SortFunc(wanted, func(a, b tally.Shelved) int { return cmp.Compare(b.Block, a.Block) })
 	return slices.Compact(wanted), verdicts, err

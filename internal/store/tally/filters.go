@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -85,18 +86,34 @@ func (ix *Index) EachBlock(from uint64, fn func(Shelved) bool) error {
 	})
 }
 
-// MayHold returns those of some blocks, which are newest first, whose subjects may hold all of some folded words. It uses the blocks' memory.
-func (ix *Index) MayHold(blocks []Shelved, words [][]byte) (_ []Shelved, err error) {
-	const mostProbes, fewBlocks = 128, 2
-	var probes []uint64
+// Probes is the bits that a search wants in a filter. It learns which rule out the most blocks, and tries those first.
+type Probes []probe
+
+type probe struct {
+	bit    uint64
+	passes float64 // the share of blocks that had it when it was last tried, or a guess
+}
+
+// ProbesOf returns those of some folded words.
+func ProbesOf(words [][]byte) (probes Probes) {
+	const mostProbes, guessForShort = 128, 0.25
 	for _, word := range words {
-		eachProbe(word, func(probe uint64) { probes = append(probes, probe) })
+		eachProbe(word, func(b uint64) { probes = append(probes, probe{b, guessForShort * float64(b/longBits)}) })
 	}
-	slices.Sort(probes) // and so they are drawn evenly from a long text
+	slices.SortFunc(probes, func(a, b probe) int { return cmp.Compare(a.bit, b.bit) }) // and so they are drawn evenly from a long text
 	probes = slices.Compact(probes)
-	for i, passed := 0, len(blocks); i < min(len(probes), mostProbes) && passed > fewBlocks && err == nil; i++ {
-		blocks, passed, err = ix.withBit(blocks, probes[i])
+	return probes[:min(len(probes), mostProbes)]
+}
+
+// MayHold returns those of some blocks, which are newest first, whose subjects may hold the words of some probes. It uses the blocks' memory.
+func (ix *Index) MayHold(blocks []Shelved, probes Probes) (_ []Shelved, err error) {
+	const fewBlocks = 2
+	for i, passed := 0, len(blocks); i < len(probes) && passed > fewBlocks && err == nil; i++ {
+		tried := len(blocks)
+		blocks, passed, err = ix.withBit(blocks, probes[i].bit)
+		probes[i].passes = float64(passed) / float64(max(passed+tried-len(blocks), 1))
 	}
+	slices.SortStableFunc(probes, func(a, b probe) int { return cmp.Compare(a.passes, b.passes) })
 	return blocks, err
 }
 
