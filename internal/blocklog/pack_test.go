@@ -345,10 +345,14 @@ func FuzzAPackedFileIsReadOrPassedOver(f *testing.F) {
 	fs := disktest.New()
 	l := open(f, fs)
 	l.StartPacking()
-	writeClaims(f, l, 1, 3, peerDictionary())
+	for seed := range uint64(12) {
+		writeClaims(f, l, 1+seed, 4, peerDictionary())
+	}
 	content, err := disk.ReadFile(fs, firstSegment)
 	must(f, err)
-	f.Add(content[segmentHeaderSize:])
+	for rest := content[segmentHeaderSize:]; entryAt(rest) != nil; rest = rest[len(entryAt(rest)):] {
+		f.Add(entryAt(rest))
+	}
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		if size, ok := entrySize(entries); ok && size <= len(entries) {
 			entries = slices.Clone(entries[:size])

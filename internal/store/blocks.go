@@ -1,10 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -92,32 +96,36 @@ func (s *Store) Export(ctx context.Context, fn func(claim.ID, claim.Block) error
 }
 
 // ExportCounted is Export, and first tells begin how many claims there are.
-func (s *Store) ExportCounted(ctx context.Context, begin func(claims uint64), fn func(claim.ID, claim.Block) error) error {
-	var batch []ledger.Held
+func (s *Store) ExportCounted(ctx context.Context, begin func(claims uint64), fn func(claim.ID, claim.Block) error) (err error) {
+	var batch, next []ledger.Held
 	start := s.now().ledger
 	begin(start.Held())
-	for seq, end, left := uint64(0), start.Head.Claims, start.Held(); left > 0; left -= uint64(len(batch)) {
-		// fn may be slow, so it runs with nothing pinned.
-		err := s.readLedger(func(r ledger.Reader) error {
-			if r.HeldBefore(end)-r.HeldBefore(seq) != left {
-				return ledger.ErrGone
+	seq, end, left := uint64(0), start.Head.Claims, start.Held()
+	read := func(r ledger.Reader) error {
+		if r.HeldBefore(end)-r.HeldBefore(seq) != left {
+			return ledger.ErrGone
+		}
+		seq = r.Next(seq)
+		for bytes := 0; seq < end && len(next) < admitBlocks && bytes < admitBytes; seq = r.Next(seq + 1) {
+			h, err := r.Load(seq)
+			if err != nil {
+				return err
 			}
-			batch, seq = batch[:0], r.Next(seq)
-			for bytes := 0; seq < end && len(batch) < admitBlocks && bytes < admitBytes; seq = r.Next(seq + 1) {
-				h, err := r.Load(seq)
-				if err != nil {
-					return err
-				}
-				batch, bytes = append(batch, h), bytes+h.Record.Size()
-			}
-			return ctx.Err()
-		})
+			next, bytes, left = append(next, h), bytes+h.Record.Size(), left-1
+		}
+		return ctx.Err()
+	}
+	// fn may be slow, so it runs with nothing pinned. The next batch is unpacked meanwhile.
+	for ; err == nil && (left > 0 || len(batch) > 0); batch, next = next, batch[:0] {
+		var reading errgroup.Group
+		if left > 0 {
+			pause.Sharpen()
+			reading.Go(func() error { return s.readLedger(read) })
+		}
 		for i := 0; err == nil && i < len(batch); i++ {
 			err = fn(batch[i].ID, batch[i].Record.Block)
 		}
-		if err != nil {
-			return err
-		}
+		err = cmp.Or(err, reading.Wait())
 	}
-	return nil
+	return err
 }
