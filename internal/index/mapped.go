@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 
@@ -74,7 +75,7 @@ func (f *file) mapped(e extent) []byte {
 		m, err = mapper.Map(max(size, end))
 	}
 	if err != nil {
-		f.unmappable.Store(true)
+		f.unmappable.Store(!errors.Is(err, errors.ErrUnsupported)) // an overlay maps its files once it is settled
 		return nil
 	}
 	f.mapping.Store(&m)
