@@ -29,6 +29,7 @@ func Implementation() string {
 type Verifier struct {
 	key   PublicKey
 	table atomic.Pointer[table] // always nil for a key that is unfit
+	used  atomic.Bool
 
 	once     sync.Once
 	expanded *ed25519.ExpandedPublicKey // nil if key is no point on the curve
@@ -39,6 +40,9 @@ func NewVerifier(key PublicKey) *Verifier { return &Verifier{key: key} }
 
 // Public returns the key.
 func (v *Verifier) Public() PublicKey { return v.key }
+
+// WasUsed reports whether a batch has needed the key's table since the last call.
+func (v *Verifier) WasUsed() bool { return v.used.Swap(false) }
 
 func (v *Verifier) expand() *ed25519.ExpandedPublicKey {
 	v.once.Do(func() { v.expanded, _ = ed25519.NewExpandedPublicKey(v.key[:]) })
@@ -120,6 +124,9 @@ func (b *Batch) findTables() {
 	// In a loop of its own, the misses of the cache overlap.
 	for i, v := range b.verifiers {
 		b.tables, b.checks[i].Key = append(b.tables, v.table.Load()), v.key
+		if !v.used.Load() { // a store would take the line from other cores
+			v.used.Store(true)
+		}
 	}
 	if !slices.Contains(b.tables, nil) {
 		return

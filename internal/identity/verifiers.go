@@ -2,23 +2,25 @@ package identity
 
 import "tallowreach.example/echomem/claim/sig"
 
-// Verifiers lists the key of every agent enrolment, and those among them that may still sign.
-func (v *View) Verifiers() (all, active []*sig.Verifier) {
+// Verifiers lists the key of every agent enrolment. The first so many are active: they may still sign.
+func (v *View) Verifiers() (all []*sig.Verifier, active int) {
+	var ended []*sig.Verifier
 	for _, r := range v.records {
 		if r.Kind != agentEnrolment {
 			continue
 		}
-		all = append(all, r.verifier)
 		revoked, readOnly := v.rights(r)
 		node, retired := v.nodes[r.Node], false
 		if node != nil {
 			_, retired = v.ended(node, retirement, r.Node)
 		}
 		if v.agents[r.Name] == r && !revoked && !readOnly && !retired {
-			active = append(active, r.verifier)
+			all = append(all, r.verifier)
+		} else {
+			ended = append(ended, r.verifier)
 		}
 	}
-	return all, active
+	return append(all, ended...), len(all)
 }
 
 // MakeTables speeds up the checking of every agent's signatures, in a process that shares no tables with a node.

@@ -40,10 +40,11 @@ type sharer struct {
 	listener *net.UnixListener // nil unless this node is the maker
 	serving  sync.WaitGroup
 
-	view        *identity.View
-	all, active []*sig.Verifier // of the view
-	image       atomic.Pointer[image]
-	madeFor     []*sig.Verifier // nil if the image is another node's
+	view    *identity.View
+	all     []*sig.Verifier // of the view
+	active  int             // as its Verifiers gives
+	image   atomic.Pointer[image]
+	madeFor []*sig.Verifier // nil if the image is another node's
 }
 
 func newSharer(c Config) *sharer {
@@ -92,14 +93,26 @@ func (s *sharer) findImage(ctx context.Context) error {
 }
 
 func (s *sharer) makeImage() error {
-	if slices.Equal(s.madeFor, s.active) {
+	wanted := s.wanted()
+	if slices.Equal(s.madeFor, wanted) {
 		return nil
 	}
-	file, err := newSealedFile(func(w io.Writer) error { return sig.WriteTables(w, s.active, s.Budget) })
+	file, err := newSealedFile(func(w io.Writer) error { return sig.WriteTables(w, wanted, s.Budget) })
 	if err != nil {
 		return err
 	}
-	return s.use(file, s.active)
+	return s.use(file, wanted)
+}
+
+// wanted leaves out the keys that can sign no more, unless their claims are coming in, as in a refill or a restore.
+func (s *sharer) wanted() []*sig.Verifier {
+	wanted := slices.Clone(s.all[:s.active])
+	for _, v := range s.all[s.active:] {
+		if v.WasUsed() {
+			wanted = append(wanted, v)
+		}
+	}
+	return wanted
 }
 
 func (s *sharer) takeImage(ctx context.Context) error {

@@ -95,6 +95,12 @@ func TestNodesShareOneFileAsKeysAndMakersChange(t *testing.T) {
 	if h.refresh(nodes[1], nodes[2], h.newNode()).info.Size() != first.info.Size() {
 		t.Error("a retired node's agent still has a table")
 	}
+	var backlog sig.Batch
+	backlog.Add(nodes[1].all[1], make([]byte, sig.BatchMessageSize), sig.Signature{})
+	backlog.Verify()
+	if h.refresh(nodes[1:]...).info.Size() <= first.info.Size() {
+		t.Error("a retired node's agent has no table while its claims come in")
+	}
 }
 
 func TestNobodyCanChangeSharedTables(t *testing.T) {
