@@ -51,6 +51,7 @@ type Request struct {
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
 	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is withdrawn, so is this one."`
+	Method     string     `json:"method,omitempty" doc:"Observations and derivations: the tool or model behind it. Up to 128 bytes once trimmed, lower-cased and put in NFC. It changes no count."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
 	SameAs     string     `json:"same_as,omitempty" doc:"Observations only, in place of a verdict: another subject that is the same bug. The body may say why."`
 	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
@@ -89,6 +90,7 @@ type Claim struct {
 	Run         string      `json:"run,omitempty" doc:"The source's."`
 	Report      string      `json:"report,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
 	Key         string      `json:"key,omitempty" doc:"The source's, in the same form."`
+	Method      string      `json:"method,omitempty" doc:"The source's."`
 	BuiltAt     time.Time   `json:"built_at,omitzero" doc:"The source's."`
 	About       []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
 	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn."`

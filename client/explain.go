@@ -42,6 +42,8 @@ type Testimony struct {
 	Evidence    []Evidence `json:"evidence"`
 	Confidence  *float64   `json:"confidence,omitempty"`
 	Run         string     `json:"run,omitempty"`
+	Method      string     `json:"method,omitempty"`
+	BuiltAt     time.Time  `json:"built_at,omitzero"`
 	About       []string   `json:"about,omitempty"`
 	Retracted   bool       `json:"retracted,omitzero" doc:"Only beneath a claim, whose count keeps withdrawn roots."`
 	WithdrawnBy Withdrawal `json:"withdrawn_by,omitempty" enum:"retraction,void,roots"`

@@ -14,6 +14,7 @@ type Finding struct {
 	Claims   int       `json:"claims" doc:"The naive number of messages."`
 	Relays   int       `json:"relays" doc:"How many of the messages are relays."`
 	Nodes    int       `json:"nodes" doc:"The distinct nodes on which its counted origins signed."`
+	Methods  int       `json:"methods" doc:"The distinct methods of its counted origins. Each origin has at most one: the first that its standing claims name."`
 	FirstAt  time.Time `json:"first_at,omitzero" doc:"Its earliest standing claim. Absent if none stands."`
 	LastAt   time.Time `json:"last_at,omitzero" doc:"Its latest standing claim. Absent if none stands."`
 	Withheld bool      `json:"withheld,omitzero" doc:"The authority has withheld its body."`

@@ -16,6 +16,7 @@ type Group struct {
 	Members    []string  `json:"members,omitempty" doc:"All their ids, oldest first. Only with joined=true, and not in a list of findings."`
 	Cited      int       `json:"cited"`
 	Nodes      int       `json:"nodes"`
+	Methods    int       `json:"methods"`
 	LastAt     time.Time `json:"last_at,omitzero"`
 	ResolvedAt time.Time `json:"resolved_at,omitzero" doc:"The latest resolve of any of them, by which joined_open_count goes."`
 	ResolvedBy string    `json:"resolved_by,omitempty"`
@@ -44,7 +45,7 @@ func Same(subject, other, why string) Request {
 // Joined returns the finding with its group's numbers in place of its own.
 func (f Finding) Joined() Finding {
 	if g := f.Group; g != nil {
-		f.Count, f.OpenCount, f.Cited, f.Nodes = f.JoinedCount, f.JoinedOpenCount, g.Cited, g.Nodes
+		f.Count, f.OpenCount, f.Cited, f.Nodes, f.Methods = f.JoinedCount, f.JoinedOpenCount, g.Cited, g.Nodes, g.Methods
 		f.LastAt, f.ResolvedAt, f.ResolvedBy = g.LastAt, g.ResolvedAt, g.ResolvedBy
 	}
 	return f

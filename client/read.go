@@ -13,6 +13,7 @@ type FindingQuery struct {
 	// Search selects the subjects that hold each of its words, anywhere and in any letter case.
 	Search                       string
 	MinCount, MinCited, MinNodes int
+	MinMethods                   int
 	// Since selects the findings whose latest standing claim is no older.
 	Since time.Time
 	// ByCount puts the highest count first.
@@ -82,7 +83,7 @@ func (c *Client) FindingNumbers(ctx context.Context, id string) (FindingDetail, 
 // A page may be short or empty and still have a Next.
 func (c *Client) Findings(ctx context.Context, q FindingQuery) (FindingPage, error) {
 	query := params{}.text("subject", q.Subject).text("prefix", q.Prefix).text("verdict", q.Verdict).
-		number("min_count", q.MinCount).number("min_cited", q.MinCited).
+		number("min_count", q.MinCount).number("min_cited", q.MinCited).number("min_methods", q.MinMethods).
 		text("q", q.Search).number("min_nodes", q.MinNodes).time("since", q.Since).flag("open", q.Open).flag("joined", q.Joined).flag("links", q.Links).
 		number("limit", q.Limit).text("after", q.After)
 	if q.ByCount {

@@ -22,7 +22,7 @@ type StandingPage struct {
 // of its own clock. An error is the last thing it yields.
 func (c *Client) AllStanding(ctx context.Context, t Threshold, asOf time.Time) iter.Seq2[PastFinding, error] {
 	return pages("", func(after string) ([]PastFinding, string, error) {
-		query := params{}.time("as_of", asOf).number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).
+		query := params{}.time("as_of", asOf).number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).number("min_methods", t.MinMethods).
 			text("verdict", t.Verdict).text("prefix", t.Prefix).flag("open", t.Open).flag("joined", t.Joined).flag("links", t.Links).
 			number("limit", MaxLimit).text("after", after)
 		page, err := read[StandingPage](ctx, c, "/v1/standing", query)

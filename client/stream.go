@@ -17,6 +17,7 @@ const longestEvent = 1 << 20
 // Threshold selects the findings to watch. A finding must meet all of the fields that are set.
 type Threshold struct {
 	MinCount, MinCited, MinNodes int
+	MinMethods                   int
 	Verdict, Prefix              string
 	// FromNow skips the findings that stand at the threshold already.
 	FromNow bool
@@ -67,7 +68,7 @@ func (c *Client) Feed(ctx context.Context, lastEventID string) (*Stream[FeedEven
 
 // Watch streams the findings that stand at or reach a threshold, and those that fall below it.
 func (c *Client) Watch(ctx context.Context, t Threshold, lastEventID string) (*Stream[WatchEvent], error) {
-	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).
+	query := params{}.number("min_count", t.MinCount).number("min_cited", t.MinCited).number("min_nodes", t.MinNodes).number("min_methods", t.MinMethods).
 		text("verdict", t.Verdict).text("prefix", t.Prefix).flag("changes", t.Changes).flag("open", t.Open).
 		flag("joined", t.Joined).flag("links", t.Links).flag("regroups", t.Regroups)
 	if t.FromNow {

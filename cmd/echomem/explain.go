@@ -79,6 +79,9 @@ func (s *session) printExplanation(e client.Explanation) {
 	if f.Nodes < f.Count {
 		s.print("They signed on only %s.", terminal.Plural(f.Nodes, "node"))
 	}
+	if f.Methods > 0 {
+		s.print("They named %s between them.", terminal.Plural(f.Methods, "method"))
+	}
 	others := e.Echoes - f.Relays
 	s.print("Of %s, %d added nothing to the count%s.", terminal.Plural(f.Claims, "message"), e.Echoes,
 		marks(mark(f.Relays > 0, terminal.Plural(f.Relays, "relay")), mark(others > 0, fmt.Sprint(others, " repeated, derived, copied or withdrawn"))))
@@ -155,6 +158,8 @@ func (s *session) printWitness(label string, w client.Testimony, f client.Findin
 		table.Field("observed", strings.TrimSpace(w.Subject+" "+w.Verdict))
 	}
 	table.Field("node", w.Node)
+	table.Field("method", w.Method)
+	table.Field("built at", mark(!w.BuiltAt.IsZero(), timeText(w.BuiltAt)))
 	table.Field("run", w.Run)
 	table.Field("about", w.About...)
 	table.Field("confidence", confidenceText(w.Confidence))

@@ -21,6 +21,7 @@ func newFindingsCommand() *cobra.Command {
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
 			"WITHDRAWN, shown if there are any, is those of them that have taken back all that its derivations rest on.\n" +
 			"MESSAGES is every claim that makes the statement, echoes included.\n" +
+			"METHODS, shown if there are any, is the different tools or models that the counted agents named.\n" +
 			"NODES, with --wide, is the different machines on which the counted agents signed.",
 		Example:           "  echomem findings --min-count 2 --since 24h --sort count\n  echomem findings --search 'webp huffman' --verdict exploitable",
 		SuggestFor:        []string{"search", "list", "query"},
@@ -36,6 +37,7 @@ func newFindingsCommand() *cobra.Command {
 	flags.IntVar(&query.MinCount, "min-count", 0, "only findings with at least this count")
 	flags.IntVar(&query.MinCited, "min-cited", 0, "only findings with at least this cited number")
 	flags.IntVar(&query.MinNodes, "min-nodes", 0, "only findings whose counted agents are on at least this many nodes")
+	flags.IntVar(&query.MinMethods, "min-methods", 0, "only findings whose counted agents used at least this many tools or models")
 	flags.BoolVar(&query.Open, "open", false, "leave out what is resolved, and make --min-count and --sort go by the open count")
 	flags.BoolVar(&query.Joined, "joined", false, "list one finding for each joined bug and verdict, the oldest, and go by the joined numbers")
 	flags.BoolVar(&query.Links, "links", false, "list the links between subjects too")

@@ -43,6 +43,7 @@ func newImportCommand() *cobra.Command {
 	var options importer.Options
 	cmd.Flags().StringVar(&options.Project, "project", "", "the `NAME` or address of what was scanned or run, in place of the one that a report gives")
 	cmd.Flags().StringVar(&options.Run, "run", "", "a `NAME` for this run of the tool, if you ran it yourself and another agent may have got the same bytes")
+	methodFlag(cmd, &options.Method)
 	builtAtFlag(cmd, &options.BuiltAt)
 	cmd.Flags().BoolVar(&options.Suppressed, "suppressed", false, "import suppressed SARIF results too")
 	cmd.Flags().Func("root", "the `DIR` that was the project's root where the tool ran", func(dir string) error {

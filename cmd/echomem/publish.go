@@ -55,12 +55,17 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		cmd.MarkFlagsMutuallyExclusive("body", "body-file")
 	}
 	if states {
+		methodFlag(cmd, &p.request.Method)
 		flags.StringVar(&p.request.Key, "key", "", "a name for what this says; once a claim of yours with that key, run or report is withdrawn, it stays so")
 		flags.StringVar(&p.request.Finding, "finding", "", "in place of a subject and verdict, the `id` of the finding to join")
 		flags.StringSliceVar(&p.request.About, "about", nil, "the `ids` of claims that it concerns but does not rest on, such as the bug that a patch fixes; may be repeated")
 		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
 	}
 	return p
+}
+
+func methodFlag(cmd *cobra.Command, method *string) {
+	cmd.Flags().StringVar(method, "method", "", "the `name` of the tool or model behind this; a finding counts the different ones")
 }
 
 func builtAtFlag(cmd *cobra.Command, builtAt *time.Time) {

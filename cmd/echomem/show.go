@@ -155,6 +155,7 @@ func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("revoked", mark(c.Revoked, "its enrolment has been revoked"))
 	table.Field(withdrawnText(c.WithdrawnBy), mark(c.Retracted, "its source counts in no finding: "+c.WithdrawnBy.Meaning()))
 	table.Field("withheld", mark(c.Withheld, "the lab's authority has withheld its body and evidence"))
+	table.Field("method", c.Method)
 	table.Field("run", c.Run)
 	table.Field("report", c.Report)
 	table.Field("key", c.Key)

@@ -93,9 +93,12 @@ func marks(texts ...string) string {
 }
 
 // findingColumns chooses the columns that a table of findings has beyond the usual.
-type findingColumns struct{ wide, open, withdrawn, joined, byGroup, ids bool }
+type findingColumns struct{ wide, open, withdrawn, methods, joined, byGroup, ids bool }
 
-func (c findingColumns) row(usual, wide []any, open, withdrawn, joined, id any) []any {
+func (c findingColumns) row(usual, wide []any, open, withdrawn, joined, methods, id any) []any {
+	if c.methods {
+		usual = slices.Insert(usual, 3, methods)
+	}
 	if c.wide {
 		usual = slices.Insert(usual, 3, wide...)
 	}
@@ -133,13 +136,14 @@ func findingsTable(findings []client.Finding, columns findingColumns) *terminal.
 	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.ResolvedBy != "" })
 	columns.withdrawn = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Grounds() != "" })
 	columns.joined = columns.byGroup || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Group != nil })
-	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "WITHDRAWN", "JOINED", "FINDING")...)
+	columns.methods = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Methods > 0 })
+	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "WITHDRAWN", "JOINED", "METHODS", "FINDING")...)
 	for _, f := range findings {
 		open := openCell(f)
 		if columns.byGroup {
 			open = openCell(f.Joined())
 		}
-		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, open, withdrawnCell(f), f.JoinedCount, f.ID)...)
+		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, open, withdrawnCell(f), f.JoinedCount, f.Methods, f.ID)...)
 	}
 	return table
 }

@@ -47,9 +47,10 @@ func newWatchCommand() *cobra.Command {
 	}
 	var f watchFlags
 	flags := cmd.Flags()
-	flags.IntVar(&f.threshold.MinCount, "min-count", 0, "the count to reach (default 2, unless --min-cited or --min-nodes is given)")
+	flags.IntVar(&f.threshold.MinCount, "min-count", 0, "the count to reach (default 2, unless another --min flag is given)")
 	flags.IntVar(&f.threshold.MinCited, "min-cited", 0, "the cited number to reach")
 	flags.IntVar(&f.threshold.MinNodes, "min-nodes", 0, "the number of nodes on which the counted agents must be")
+	flags.IntVar(&f.threshold.MinMethods, "min-methods", 0, "the number of tools or models that the counted agents must have used")
 	flags.StringVar(&f.threshold.Verdict, "verdict", "", "only this verdict")
 	flags.StringVar(&f.threshold.Prefix, "prefix", "", "only subjects that start with this")
 	flags.BoolVar(&f.threshold.Changes, "changes", false, "also report each change of count at or above the threshold")
@@ -69,7 +70,7 @@ func newWatchCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("after", "state")
 	cmd.PreRunE = refuseEmptyFilters
 	return withReadSession(cmd, func(s *session, _ []string) error {
-		if t := &f.threshold; t.MinCount == 0 && t.MinCited == 0 && t.MinNodes == 0 {
+		if t := &f.threshold; t.MinCount == 0 && t.MinCited == 0 && t.MinNodes == 0 && t.MinMethods == 0 {
 			t.MinCount = 2
 		}
 		if f.command != "" && f.state == "" {

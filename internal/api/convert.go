@@ -15,7 +15,7 @@ func claimOf(r *query.Resolved) client.Claim {
 		ID: r.ID.String(), Status: client.Accepted, Kind: client.Kind(r.Kind.String()),
 		Agent: r.Agent, At: timeOf(r.At), Parents: idStrings(r.Parents),
 		Subject: r.Subject, Verdict: r.Verdict, Body: r.Body, Evidence: mapped(r.Evidence, evidenceOf),
-		Drop: r.Drop.Strings(), Run: r.Run, About: idStrings(r.About), Revoked: r.Revoked, Withheld: r.Withheld,
+		Drop: r.Drop.Strings(), Run: r.Run, Method: r.Method, About: idStrings(r.About), Revoked: r.Revoked, Withheld: r.Withheld,
 		SameAs: r.SameAs,
 		Report: r.Report.String(), Key: r.Key.String(), Retracted: r.Retracted, WithdrawnBy: client.Withdrawal(r.WithdrawnBy),
 	}
@@ -57,7 +57,7 @@ func blockOf(id claim.ID, b *claim.Block) client.Block {
 func findingOf(f query.Finding) client.Finding {
 	shown := client.Finding{
 		ID: f.ID.String(), Subject: f.Subject, Verdict: f.Verdict, Body: f.Body,
-		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Withheld: f.Withheld,
+		Count: f.Count, Cited: f.Cited, Claims: f.Claims, Relays: f.Relays, Nodes: f.Nodes, Methods: f.Methods, Withheld: f.Withheld,
 		OpenCount: f.OpenCount, ResolvedBy: f.ResolvedBy, CitedWithdrawn: f.CitedWithdrawn, CitedUnchecked: f.CitedUnchecked,
 		SameAs: f.SameAs, Holds: f.Holds, JoinedCount: f.Joined().Count, JoinedOpenCount: f.Joined().OpenCount, Group: groupOf(f.Group),
 	}

@@ -52,6 +52,7 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 	o.textIfAny("run", c.Run)
 	o.textIfAny("report", c.Report)
 	o.textIfAny("key", c.Key)
+	o.textIfAny("method", c.Method)
 	if !c.BuiltAt.IsZero() {
 		o.time("built_at", c.BuiltAt)
 	}

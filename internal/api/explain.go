@@ -86,7 +86,7 @@ func testimonyOf(held *query.Resolved) client.Testimony {
 		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Evidence: c.Evidence, Confidence: c.Confidence,
 		SameAs: c.SameAs,
-		Run:    c.Run, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
+		Run:    c.Run, Method: c.Method, BuiltAt: c.BuiltAt, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
 	}
 }
 

@@ -10,20 +10,21 @@ import (
 )
 
 type findingsParams struct {
-	Search   string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case, but for any that spell the verdict. Brackets and commas part words."`
-	Subject  string `query:"subject"`
-	Prefix   string `query:"prefix" doc:"The start of the subject."`
-	Verdict  string `query:"verdict"`
-	MinCount int    `query:"min_count" minimum:"0"`
-	MinCited int    `query:"min_cited" minimum:"0"`
-	MinNodes int    `query:"min_nodes" minimum:"0"`
-	Since    string `query:"since" doc:"RFC 3339. The lowest last_at."`
-	Open     bool   `query:"open" doc:"min_count and sort go by open_count, and what is resolved and not seen since is left out."`
-	Joined   bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
-	Links    bool   `query:"links" doc:"Give links too."`
-	Sort     string `query:"sort" enum:"count" doc:"Highest count first."`
-	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
-	After    string `query:"after" doc:"The next of the page before."`
+	Search     string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case, but for any that spell the verdict. Brackets and commas part words."`
+	Subject    string `query:"subject"`
+	Prefix     string `query:"prefix" doc:"The start of the subject."`
+	Verdict    string `query:"verdict"`
+	MinCount   int    `query:"min_count" minimum:"0"`
+	MinCited   int    `query:"min_cited" minimum:"0"`
+	MinNodes   int    `query:"min_nodes" minimum:"0"`
+	MinMethods int    `query:"min_methods" minimum:"0"`
+	Since      string `query:"since" doc:"RFC 3339. The lowest last_at."`
+	Open       bool   `query:"open" doc:"min_count and sort go by open_count, and what is resolved and not seen since is left out."`
+	Joined     bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
+	Links      bool   `query:"links" doc:"Give links too."`
+	Sort       string `query:"sort" enum:"count" doc:"Highest count first."`
+	Limit      int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	After      string `query:"after" doc:"The next of the page before."`
 }
 
 type findingParams struct {
@@ -58,7 +59,7 @@ func (p *findingsParams) query() (query.FindingQuery, error) {
 	since, err := parseLowerBound("since", p.Since)
 	return query.FindingQuery{
 		Search: strings.TrimSpace(p.Search), Subject: p.Subject, Prefix: p.Prefix, Verdict: p.Verdict,
-		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, Since: since, ByCount: p.Sort == "count",
+		MinCount: p.MinCount, MinCited: p.MinCited, MinNodes: p.MinNodes, MinMethods: p.MinMethods, Since: since, ByCount: p.Sort == "count",
 		Open: p.Open, Joined: p.Joined, Links: p.Links, Limit: p.Limit, After: p.After,
 	}, cmp.Or(err, refuseBlank("q", p.Search), refuseBlank("subject", p.Subject), refuseBlank("verdict", p.Verdict), refuseBlank("prefix", p.Prefix))
 }

@@ -21,6 +21,7 @@ type request struct {
 	Run        *string           `json:"run"`
 	Report     string            `json:"report"`
 	Key        string            `json:"key"`
+	Method     string            `json:"method"`
 	Subject    *string           `json:"subject"`
 	SameAs     *string           `json:"same_as"`
 	Verdict    *string           `json:"verdict"`
@@ -64,6 +65,7 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
 	c.Report, c.Key = claim.DigestOf(r.Report), claim.DigestOf(r.Key)
+	c.Method = r.Method
 	c.SameAs = orEmpty(r.SameAs)
 	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
 		return c, err

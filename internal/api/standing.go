@@ -9,22 +9,23 @@ import (
 )
 
 type standingParams struct {
-	AsOf     string `query:"as_of" required:"true" doc:"RFC 3339, by the status's lab_time."`
-	MinCount int    `query:"min_count" minimum:"0"`
-	MinCited int    `query:"min_cited" minimum:"0"`
-	MinNodes int    `query:"min_nodes" minimum:"0"`
-	Verdict  string `query:"verdict"`
-	Prefix   string `query:"prefix" doc:"The start of the subject."`
-	Open     bool   `query:"open" doc:"min_count, then at least 1, goes by open_count."`
-	Joined   bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
-	Links    bool   `query:"links" doc:"Give links too."`
-	Limit    int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
-	After    string `query:"after" doc:"The next of the page before."`
+	AsOf       string `query:"as_of" required:"true" doc:"RFC 3339, by the status's lab_time."`
+	MinCount   int    `query:"min_count" minimum:"0"`
+	MinCited   int    `query:"min_cited" minimum:"0"`
+	MinNodes   int    `query:"min_nodes" minimum:"0"`
+	MinMethods int    `query:"min_methods" minimum:"0"`
+	Verdict    string `query:"verdict"`
+	Prefix     string `query:"prefix" doc:"The start of the subject."`
+	Open       bool   `query:"open" doc:"min_count, then at least 1, goes by open_count."`
+	Joined     bool   `query:"joined" doc:"Go by the numbers of each finding's group, and give only the oldest of a group's findings that match."`
+	Links      bool   `query:"links" doc:"Give links too."`
+	Limit      int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	After      string `query:"after" doc:"The next of the page before."`
 }
 
 func (s *server) listStanding(c *call, params *standingParams) (page client.StandingPage, err error) {
 	q := query.StoodQuery{
-		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, Open: params.Open},
+		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, MinMethods: params.MinMethods, Open: params.Open},
 		Verdict:   params.Verdict, Prefix: params.Prefix, Limit: params.Limit, After: params.After,
 	}
 	q.Joined, q.Links = params.Joined, params.Links

@@ -41,6 +41,7 @@ type watchParams struct {
 	MinCount    int    `query:"min_count" minimum:"1"`
 	MinCited    int    `query:"min_cited" minimum:"1"`
 	MinNodes    int    `query:"min_nodes" minimum:"1"`
+	MinMethods  int    `query:"min_methods" minimum:"1"`
 	Verdict     string `query:"verdict"`
 	Prefix      string `query:"prefix" doc:"The start of the subject."`
 	From        string `query:"from" enum:"now" doc:"Skip the findings that stand at the threshold already."`
@@ -87,12 +88,12 @@ func encodeFeedEvents(out *outbox, events []watch.FeedEvent, _ *mesh.Status) (er
 
 func (s *server) watch(c *call, params *watchParams) error {
 	q := watch.Query{
-		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes},
+		Threshold: query.Threshold{MinCount: params.MinCount, MinCited: params.MinCited, MinNodes: params.MinNodes, MinMethods: params.MinMethods},
 		Verdict:   params.Verdict, Prefix: params.Prefix, FromNow: params.From == "now", Changes: params.Changes,
 		Links: params.Links, Regroups: params.Regroups,
 	}
 	if q.Threshold == (query.Threshold{}) {
-		return invalid("min_count", "is required, unless min_cited or min_nodes is given")
+		return invalid("min_count", "is required, unless min_cited, min_nodes or min_methods is given")
 	}
 	if q.Joined = params.Joined; q.Regroups && !q.Joined {
 		return invalid("regroups", "needs joined=true")

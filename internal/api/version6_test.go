@@ -70,6 +70,15 @@ func TestBelowItsLevelNoBlockOfVersion6IsSignedOrImported(t *testing.T) {
 	equal(t, "an import", fmt.Sprint(statuses), "[accepted accepted accepted accepted refused]")
 }
 
+func TestAMethodNeedsItsLevel(t *testing.T) {
+	n := newTestNode(t)
+	request := fromFile("job", "")
+	request.Method = "ASan"
+	wantProblem(t, n.post("/v1/claims", toJSON(request)), 422, "method")
+	n.atLevel3()
+	equal(t, "its method", n.publish(n.ann, request).Method, "asan")
+}
+
 func TestBuiltAtNeedsItsLevelAndAnObservationThatIsNoEarlier(t *testing.T) {
 	const observation = `{"kind":"observe","subject":"s","verdict":"bad","at":"2026-03-04T12:00:00Z","built_at":"%s"}`
 	const noon = "2026-03-04T12:00:00Z"

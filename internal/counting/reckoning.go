@@ -9,6 +9,7 @@ import (
 // Numbers is what a finding's standing claims come to.
 type Numbers struct {
 	Count, Nodes int32 // their origins, and the nodes that those origins' witnesses were signed on
+	Methods      int32 // the distinct ones of those origins
 	Open         int32 // the origins of those that are later than the resolve
 	Resolve      int32 // the index of the latest resolve that is not withdrawn, or None
 }
@@ -38,7 +39,8 @@ type Reckoning struct {
 	states   []state
 	origins  map[uint32]*origin
 	nodes    map[uint32]int // witnesses
-	unseated []*origin      // have lost their witnesses since the last note
+	methods  map[Method]int // origins; nil until a claim names one
+	unseated []*origin      // have lost their witnesses or methods since the last note
 	runs
 	keys
 	named    map[uint64]int32 // by its parent's seq, the latest Timed retraction that may not be later than that
@@ -72,6 +74,7 @@ type origin struct {
 	standing, open int
 	claims         int32 // a list of those that are not revoked, voided or retracted, the last accepted first
 	witness        int32 // its standing claim of the lowest id
+	method         int32 // that of those which name a method
 	bars                 // in Member 0
 	trace          Trace // of all its conclusions
 }
@@ -177,7 +180,7 @@ func (r *Reckoning) originOf(i int32) *origin {
 	n := r.census.Origin(r.claims[i].Enrolment)
 	o := r.origins[n]
 	if o == nil {
-		o = &origin{claims: None, witness: None, bars: bars{None, None}}
+		o = &origin{claims: None, witness: None, method: None, bars: bars{None, None}}
 		r.origins[n] = o
 	}
 	return o
@@ -261,9 +264,8 @@ func (r *Reckoning) settle(i int32, fate Fate) {
 		o.standing = tick(o.standing, stands, &r.numbers.Count)
 		if stands {
 			r.propose(o, i)
-		} else if o.witness == i {
-			r.seat(o, None)
-			r.unseated = append(r.unseated, o)
+		} else {
+			r.unseat(o, i)
 		}
 	}
 	if s.open != open {

@@ -8,6 +8,20 @@ func (r *Reckoning) propose(o *origin, i int32) {
 	if o.witness == None || r.before(i, o.witness) {
 		r.seat(o, i)
 	}
+	r.proposeMethod(o, i)
+}
+
+// unseat takes away the places that a claim had while it stood.
+func (r *Reckoning) unseat(o *origin, i int32) {
+	if o.witness == i || o.method == i {
+		r.unseated = append(r.unseated, o)
+	}
+	if o.witness == i {
+		r.seat(o, None)
+	}
+	if o.method == i {
+		r.seatMethod(o, None)
+	}
 }
 
 // seat makes a claim, or None, an origin's witness.

@@ -14,6 +14,8 @@ func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	field, what, needs := "kind", "resolve", ResolveLevel
 	if c.BuiltAt != 0 {
 		field, what, needs = "built_at", "it", Version6Level
+	} else if c.Method != "" {
+		field, what, needs = "method", "it", Version6Level
 	} else if c.SameAs != "" {
 		field, what, needs = "same_as", "it", Version6Level
 	} else if c.Version() == 6 {
@@ -53,7 +55,7 @@ func (s *sealer) signInItsForm(p *Outcome, r *Draft) error {
 
 // wasMadeOlder is wasMade for the older form of a request that is signed in version 6.
 func (s *sealer) wasMadeOlder(p *Outcome, r *Draft) (bool, error) {
-	if r.older || r.BuiltAt != 0 || r.SameAs != "" || r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
+	if r.older || r.BuiltAt != 0 || r.Method != "" || r.SameAs != "" || r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
 		return false, nil
 	}
 	c, _, err := claim.Decode(p.block.Payload)

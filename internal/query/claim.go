@@ -46,6 +46,7 @@ type Resolved struct {
 
 	Subject, Verdict, Body, Run string
 	Report, Key                 claim.Digest
+	Method                      string
 	SameAs                      string
 	BuiltAt                     uint64
 	Evidence                    []claim.Evidence
@@ -124,7 +125,7 @@ func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
 	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
 	r.Report, r.Key, r.BuiltAt = source.Report, source.Key, source.BuiltAt
-	r.SameAs = source.SameAs
+	r.SameAs, r.Method = source.SameAs, source.Method
 	if !h.BodyDropped {
 		r.Body = source.Body
 	}

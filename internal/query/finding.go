@@ -23,6 +23,7 @@ type Finding struct {
 	Withheld               bool   // Body is left out
 	Count                  int    // origins with a standing claim in it
 	Nodes                  int    // on which the first such claim of each was signed
+	Methods                int    // named by the first such claim of each that names any
 	FirstAt, LastAt        uint64 // of those claims, or 0
 	Cited                  int    // origins at or beneath any of its unrevoked observations and derivations
 	Claims, Relays         int    // messages, and how many of them are relays
@@ -49,6 +50,7 @@ func (f Finding) Size() int { return len(f.Subject) + len(f.SameAs) + len(f.Body
 // Threshold is the least numbers that a finding must have.
 type Threshold struct {
 	MinCount, MinCited, MinNodes int
+	MinMethods                   int
 	Open                         bool // MinCount is of OpenCount, and a resolved finding must have one
 	Joined                       bool // all are of the finding's group
 }
@@ -59,7 +61,7 @@ func (f *Finding) Meets(t Threshold) bool {
 		f = f.Joined()
 	}
 	closed := t.Open && f.ResolvedBy != "" && f.OpenCount == 0
-	return t.CountOf(f) >= t.MinCount && f.Cited >= t.MinCited && f.Nodes >= t.MinNodes && !closed
+	return t.CountOf(f) >= t.MinCount && f.Cited >= t.MinCited && f.Nodes >= t.MinNodes && f.Methods >= t.MinMethods && !closed
 }
 
 // CountOf returns the count that the threshold goes by.
@@ -74,7 +76,7 @@ func (t Threshold) CountOf(f *Finding) int {
 }
 
 // Witnesses returns the fewest enrolments with a standing claim that can meet the threshold.
-func (t Threshold) Witnesses() int { return max(t.MinCount, t.MinNodes) }
+func (t Threshold) Witnesses() int { return max(t.MinCount, t.MinNodes, t.MinMethods) }
 
 // Within reports whether a finding could meet the threshold, whatever is withdrawn.
 func (t Threshold) Within(s *tally.Sum) bool {
@@ -206,6 +208,7 @@ func (v *View) Numbers(s *Stage, census *counting.Census, span bool) (f Finding,
 // Take fills in the numbers that a reckoning of a dossier gives.
 func (f *Finding) Take(n counting.Numbers, d *Dossier, census *counting.Census) {
 	f.Count, f.Nodes, f.OpenCount = int(n.Count), int(n.Nodes), int(n.Open)
+	f.Methods = int(n.Methods)
 	f.ResolvedAt, f.ResolvedBy = 0, ""
 	if n.Resolve != counting.None {
 		resolve := &d.Claims[n.Resolve]

@@ -15,6 +15,7 @@ type FindingQuery struct {
 	// the start of the finding's id or of the hash of one of its claims.
 	Search                       string
 	MinCount, MinCited, MinNodes int
+	MinMethods                   int
 	Since                        uint64 // the least LastAt
 	ByCount                      bool
 	Open                         bool // MinCount and ByCount go by OpenCount, and a finding whose resolve leaves none is left out
@@ -42,7 +43,7 @@ func (q *Queries) Findings(ctx context.Context, query FindingQuery) (findings []
 }
 
 func (v *View) findings(q FindingQuery) (findings []Finding, next string, err error) {
-	s := selection{v, NewWording(q.Subject, q.Prefix, q.Verdict, q.Links), Threshold{q.MinCount, q.MinCited, q.MinNodes, q.Open, q.Joined}, search.Parse(q.Search), q.Since, pageLimit(q.Limit)}
+	s := selection{v, NewWording(q.Subject, q.Prefix, q.Verdict, q.Links), Threshold{q.MinCount, q.MinCited, q.MinNodes, q.MinMethods, q.Open, q.Joined}, search.Parse(q.Search), q.Since, pageLimit(q.Limit)}
 	if s.search.Named, err = v.named(s.search.ID); err != nil {
 		return nil, "", err
 	}

@@ -142,7 +142,7 @@ func stoodJoined(then *Joining, finding uint64, t Threshold, words *Wording) (f 
 }
 
 // listUnsure notes the claims by which a finding meets a threshold, and reports whether any answer could show that it stood.
-// They are its witnesses, or else all of its claims, where a citation or a resolve bears on the threshold.
+// They are its witnesses, or else all of its claims, where a citation, a method or a resolve bears on the threshold.
 func (v *View) listUnsure(f *Stood, then earlier, finding uint64, t Threshold) (ok bool, err error) {
 	s, err := v.StageBefore(finding, then.claims)
 	if err != nil || t.Joined && f.Group != nil { // its links and the rest of its group would have to be vouched for too
@@ -154,7 +154,7 @@ func (v *View) listUnsure(f *Stood, then earlier, finding uint64, t Threshold) (
 		switch {
 		case slices.ContainsFunc(claims, func(c counting.Claim) bool { return !c.States() && then.census.Voided(c.Enrolment, c.At, c.At) }):
 			// The void may have raised it, and no claim says when that came.
-		case t.MinCited > 0 || t.Open && slices.ContainsFunc(claims, func(c counting.Claim) bool { return c.Role == counting.Resolution }):
+		case t.MinCited > 0 || t.MinMethods > 0 || t.Open && slices.ContainsFunc(claims, func(c counting.Claim) bool { return c.Role == counting.Resolution }):
 			for i := range claims {
 				seqs = append(seqs, claims[i].Seq)
 			}

@@ -293,6 +293,7 @@ func (w *world) checkQueries(s *Store, o *oracle) {
 				},
 				func() { q.MinCount = pick(rng, 1, 2, 3, 5) },
 				func() { q.MinCited = pick(rng, 1, 2, 6, 9) },
+				func() { q.MinMethods = pick(rng, 1, 2, 3) },
 				func() { q.MinNodes = pick(rng, 1, 2, 4) },
 				func() { q.Since = like.At },
 			)()

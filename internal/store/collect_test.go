@@ -97,7 +97,7 @@ func (w *world) judgeCollection(s *Store, sweep Sweep) (gone int) {
 	maps.DeleteFunc(w.byID, func(_ claim.ID, m *made) bool { return !held[m] })
 	for id, is := range w.oracle(w.claims).findings {
 		was := before.findings[id]
-		w.equal("a kept finding", []any{is.Count, is.OpenCount, is.Nodes, is.FirstAt, is.LastAt}, []any{was.Count, was.OpenCount, was.Nodes, was.FirstAt, was.LastAt})
+		w.equal("a kept finding", []any{is.Count, is.OpenCount, is.Nodes, is.Methods, is.FirstAt, is.LastAt}, []any{was.Count, was.OpenCount, was.Nodes, was.Methods, was.FirstAt, was.LastAt})
 	}
 	w.check(s, w.claims)
 	return gone

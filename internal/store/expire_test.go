@@ -154,7 +154,7 @@ func (w *world) checkSurvey(t *testing.T, s *Store) {
 }
 
 // deciders adds to a set what decides the counts of its findings: each enrolment's
-// first and last standing claim, the original of each copy, the claim that each repeat repeats, and all runs where reports tie some.
+// first and last standing claim, its first with a method, the original of each copy, the claim that each repeat repeats, and all runs where reports tie some.
 func (o *oracle) deciders(kept claimSet) claimSet {
 	for size := -1; size != len(kept); {
 		size = len(kept)
@@ -166,6 +166,9 @@ func (o *oracle) deciders(kept claimSet) claimSet {
 			for _, claims := range ends {
 				slices.SortFunc(claims, func(a, b *made) int { return cmp.Or(cmp.Compare(a.At, b.At), byClaimID(a, b)) })
 				kept[claims[0]], kept[claims[len(claims)-1]] = true, true
+				if named := slices.DeleteFunc(claims, func(m *made) bool { return m.Method == "" }); len(named) > 0 {
+					kept[slices.MinFunc(named, byClaimID)] = true
+				}
 			}
 			if o.withdrawn(m) {
 				kept[o.cause(m)] = true
@@ -270,7 +273,7 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 						continue
 					}
 					must(t, err)
-					w.equal("a kept finding", []any{is.Count, is.Nodes, is.FirstAt, is.LastAt}, []any{was.Count, was.Nodes, was.FirstAt, was.LastAt})
+					w.equal("a kept finding", []any{is.Count, is.Nodes, is.Methods, is.FirstAt, is.LastAt}, []any{was.Count, was.Nodes, was.Methods, was.FirstAt, was.LastAt})
 					w.equal("what the watch has told", told[id], map[bool]int{true: is.Count}[is.Meets(q.Threshold)])
 				}
 			}

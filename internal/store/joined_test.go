@@ -58,7 +58,7 @@ func (r *joinedReader) due(o *oracle) map[claim.FindingID]string {
 	q, due := r.query, map[claim.FindingID]string{}
 	for id, f := range o.findings {
 		if o.listed(f, FindingQuery{
-			Verdict: q.Verdict, Prefix: q.Prefix, MinCount: q.MinCount, MinCited: q.MinCited, MinNodes: q.MinNodes, Open: q.Open, Joined: q.Joined, Links: q.Links,
+			Verdict: q.Verdict, Prefix: q.Prefix, MinCount: q.MinCount, MinCited: q.MinCited, MinNodes: q.MinNodes, MinMethods: q.MinMethods, Open: q.Open, Joined: q.Joined, Links: q.Links,
 		}) {
 			due[id] = r.news(&f.Finding)
 		}
@@ -90,7 +90,7 @@ func TestAJoinedWatchTellsEachRiseAndFallOnce(t *testing.T) {
 			w := newWorld(t, seed, 8).withLinks()
 			s := w.open(disktest.New())
 			q := WatchQuery{
-				Threshold: pick(w.rng, Threshold{MinCount: 1}, Threshold{MinCount: 3}, Threshold{MinCount: 2, Open: true}, Threshold{MinCited: 4}, Threshold{MinNodes: 3}),
+				Threshold: pick(w.rng, Threshold{MinCount: 1}, Threshold{MinCount: 3}, Threshold{MinCount: 2, Open: true}, Threshold{MinCited: 4}, Threshold{MinNodes: 3}, Threshold{MinMethods: 2}),
 				Verdict:   pick(w.rng, "", "", "exploitable"), Prefix: pick(w.rng, "", "", "s"), Changes: seed%2 == 0, Links: seed%5 == 0,
 			}
 			q.Joined = seed%8 != 0

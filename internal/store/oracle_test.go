@@ -381,6 +381,7 @@ func (w *world) oracle(accepted []*made) *oracle {
 // count judges the claims of a finding, and fills in its numbers.
 func (o *oracle) count(f *expectedFinding) {
 	nodes, placed, users := map[string]bool{}, map[string]bool{}, map[claim.Digest][]*made{}
+	methodOf, methods := map[string]string{}, map[string]bool{}
 	f.acts = map[claim.Digest]claim.Digest{}
 	for _, m := range slices.SortedFunc(slices.Values(f.statements), byClaimID) {
 		f.tie(m)
@@ -389,11 +390,15 @@ func (o *oracle) count(f *expectedFinding) {
 			if !placed[m.by.Origin] {
 				placed[m.by.Origin], nodes[m.by.Node] = true, true
 			}
+			if m.Method != "" && methodOf[m.by.Origin] == "" {
+				methodOf[m.by.Origin], methods[m.Method] = m.Method, true
+			}
 			f.FirstAt, f.LastAt = min(cmp.Or(f.FirstAt, m.At), m.At), max(f.LastAt, m.At)
 		}
 	}
 	unrevoked := slices.DeleteFunc(slices.Clone(f.statements), func(m *made) bool { return m.by.RevokedAt != 0 })
 	f.Count, f.Nodes, f.Cited = len(originsOf(f.standing)), len(nodes), len(originsOf(rootsOf(unrevoked...)))
+	f.Methods = len(methods)
 	f.CitedWithdrawn = o.lostGrounds(f, unrevoked)
 	o.countOpen(f)
 }
@@ -410,7 +415,7 @@ func (o *oracle) resolve(m *made) Resolved {
 		ID: m.id, Block: m.block, Kind: m.Kind, Agent: m.by.Origin, Node: m.by.Node, Revoked: m.by.RevokedAt != 0, At: m.At,
 		Parents: m.Parents, Drop: m.Drop, Source: source.id, Hops: len(relays), AssertedBy: source.by.Origin,
 		ObservedAt: source.At, DerivedFrom: source.Parents, Retracted: o.withdrawnBy(source) != "", Subject: f.Subject, Verdict: f.Verdict,
-		Body: source.Body, Run: source.Run, Report: source.Report, Key: source.Key, BuiltAt: source.BuiltAt, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
+		Body: source.Body, Run: source.Run, Report: source.Report, Key: source.Key, BuiltAt: source.BuiltAt, Method: source.Method, About: source.About, Confidence: source.Confidence, Count: len(originsOf(rootsOf(m))), Finding: f.ID,
 		Withheld: o.withheld[source] || f.Withheld && states(source),
 	}
 	if r.SameAs = f.SameAs; r.SameAs != "" && states(source) {
@@ -457,7 +462,7 @@ func (f *expectedFinding) matches(q FindingQuery) bool {
 	}
 	return found && spell(cmp.Or(q.Subject, f.Subject)) == spell(f.Subject) && lower(cmp.Or(q.Verdict, f.Verdict)) == lower(f.Verdict) &&
 		(strings.HasPrefix(f.Subject, q.Prefix) || f.Subject != "cve-list" && strings.HasPrefix(spell(f.Subject), spell(q.Prefix))) &&
-		count >= q.MinCount && f.Cited >= q.MinCited && f.Nodes >= q.MinNodes && f.LastAt >= q.Since
+		count >= q.MinCount && f.Cited >= q.MinCited && f.Nodes >= q.MinNodes && f.Methods >= q.MinMethods && f.LastAt >= q.Since
 }
 
 func sameHash(a, b claim.Evidence) bool { return len(a.SHA256) > 0 && bytes.Equal(a.SHA256, b.SHA256) }

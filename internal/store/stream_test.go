@@ -86,7 +86,7 @@ func TestWatchTellsEachRiseAndFallOnce(t *testing.T) {
 			s := w.open(disktest.New())
 			q := WatchQuery{
 				Threshold: pick(w.rng, Threshold{}, Threshold{MinCount: 1}, Threshold{MinCount: 2}, Threshold{MinCited: 3},
-					Threshold{MinCount: 5, MinCited: 6}, Threshold{MinNodes: 3}),
+					Threshold{MinCount: 5, MinCited: 6}, Threshold{MinNodes: 3}, Threshold{MinMethods: 1}, Threshold{MinMethods: 2}),
 				Verdict: pick(w.rng, "", "", "Benign"), Prefix: pick(w.rng, "", "", "a"), FromNow: seed%3 == 0, Changes: seed%2 == 0,
 			}
 			// told is the count of each finding that the reader takes to meet the threshold.

@@ -259,6 +259,9 @@ func (w *world) inVersion6(c claim.Claim, names ...string) claim.Claim {
 		c.At = cmp.Or(c.At, w.now())
 		c.BuiltAt = min(pick(rng, w.claims...).At, c.At)
 	}
+	if c.Kind.States() && rng.IntN(3) == 0 {
+		c.Method = pick(rng, "asan", "asan", "codeql", "model-x")
+	}
 	c.ByOwnTime = c.Kind == claim.Retract && rng.IntN(3) > 0
 	return c
 }

@@ -40,12 +40,13 @@ interface Finding {
   claims: number;
   relays: number;
   nodes: number;
+  methods: number;
   first_at?: string;
   last_at?: string;
   withheld?: boolean;
   joined_count: number;
   joined_open_count: number;
-  group?: { findings: number; cited: number; nodes: number; last_at?: string; resolved_by?: string };
+  group?: { findings: number; cited: number; nodes: number; methods: number; last_at?: string; resolved_by?: string };
   same_as?: string;
   holds?: boolean;
 }
@@ -83,6 +84,8 @@ interface Claim {
   evidence: Evidence[];
   confidence?: number;
   drop?: string[];
+  method?: string;
+  built_at?: string;
   hops?: number;
   parents: string[];
   run?: string;
@@ -103,6 +106,8 @@ interface ClaimPage {
 }
 
 interface Testimony {
+  method?: string;
+  built_at?: string;
   origin: string;
   id: string;
   kind: Kind;

@@ -85,7 +85,7 @@ func TestByKeyboardAloneWhileTheListChanges(t *testing.T) {
 	b.press(n.agents[0].Token + "\r")
 	b.await(".findings a", "target 39")
 	b.expectFocus("H1 Findings")
-	b.press(strings.Repeat("\t", 7+40)) // past the filters, to the last row
+	b.press(strings.Repeat("\t", 8+40)) // past the filters, to the last row
 	b.await(".findings tr:last-child a:focus", "target")
 	chosen := b.texts(":focus")[0]
 

@@ -86,6 +86,7 @@ class Client:
         report: str | None = None,
         key: str | None = None,
         built_at: datetime | None = None,
+        method: str | None = None,
         about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
@@ -96,12 +97,12 @@ class Client:
 
         Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
         `about` names claims that it concerns, such as the bug whose patch was tested.
-        See `Request` for `report`, `key` and `built_at`.
+        See `Request` for `report`, `key`, `built_at` and `method`.
         """
         request = Request(
             "observe", subject, verdict, body, (), evidence, confidence, (), at, finding, run, about
         )
-        return self.publish(replace(request, report=report, key=key, built_at=built_at))
+        return self.publish(replace(request, report=report, key=key, built_at=built_at, method=method))
 
     def relay(
         self,
@@ -122,6 +123,7 @@ class Client:
         *,
         finding: str | None = None,
         key: str | None = None,
+        method: str | None = None,
         about: Sequence[str] = (),
         body: str | None = None,
         evidence: Sequence[Evidence] = (),
@@ -146,6 +148,7 @@ class Client:
                 finding=finding,
                 about=about,
                 key=key,
+                method=method,
             )
         )
 
@@ -255,6 +258,7 @@ class Client:
         min_cited: int | None = None,
         search: str | None = None,
         min_nodes: int | None = None,
+        min_methods: int | None = None,
         since: datetime | None = None,
         sort: Literal["count"] | None = None,
         open: bool = False,
@@ -275,6 +279,7 @@ class Client:
             "min_count": min_count,
             "min_cited": min_cited,
             "min_nodes": min_nodes,
+            "min_methods": min_methods,
             "since": format_time(since) if since else None,
             "sort": sort,
             "open": "true" if open else None,
@@ -338,6 +343,7 @@ class Client:
         *,
         min_cited: int | None = None,
         min_nodes: int | None = None,
+        min_methods: int | None = None,
         verdict: str | None = None,
         prefix: str | None = None,
         from_now: bool = False,
@@ -358,6 +364,7 @@ class Client:
             "min_count": min_count,
             "min_cited": min_cited,
             "min_nodes": min_nodes,
+            "min_methods": min_methods,
             "verdict": verdict,
             "prefix": prefix,
             "from": "now" if from_now else None,

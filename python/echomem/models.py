@@ -66,6 +66,8 @@ class Request:
     """If the agent's earlier claim with this key, run or report is withdrawn, so is this one."""
     built_at: datetime | None = None
     """In an observation: the time of the code under test. Code from before a resolve reopens nothing."""
+    method: str | None = None
+    """The tool or model behind an observation or derivation. It changes no count."""
     same_as: str | None = None
     """In an observation, in place of a verdict: another subject that is the same bug."""
 
@@ -93,6 +95,7 @@ class Request:
             "run": self.run,
             "report": self.report,
             "key": self.key,
+            "method": self.method,
             "built_at": format_time(self.built_at) if self.built_at else None,
             "about": list(self.about) or None,
             "at" if self.at else "default_at": format_time(self.at or self.default_at or now),
@@ -154,6 +157,7 @@ class Claim(View):
     report: str | None = None
     key: str | None = None
     built_at: datetime | None = None
+    method: str | None = None
     same_as: str | None = None
 
 
@@ -178,6 +182,7 @@ class Group:
     last_at: datetime | None = None
     resolved_at: datetime | None = None
     resolved_by: str | None = None
+    methods: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,6 +190,7 @@ class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
     `open_count` is the origins that saw it after its latest resolve, or `count` if it has none.
+    `methods` is the distinct tools or models that its counted origins named, at most one for each.
     `cited_withdrawn` is the origins that have withdrawn what its derivations rest on.
     `joined_count` and `joined_open_count` are of all the findings that are one bug with it.
     A link has `same_as`, and `holds` if it joins that with `subject`.
@@ -212,6 +218,7 @@ class Finding(View):
     resolved_by: str | None = None
     cited_withdrawn: int = 0
     cited_unchecked: bool = False
+    methods: int = 0
     joined_count: int = 0
     joined_open_count: int = 0
     group: Group | None = None
@@ -257,6 +264,8 @@ class Testimony:
     withheld: bool = False
     about: tuple[str, ...] = ()
     withdrawn_by: Withdrawal | None = None
+    method: str | None = None
+    built_at: datetime | None = None
     same_as: str | None = None
 
 

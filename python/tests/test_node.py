@@ -139,6 +139,18 @@ class RealNode(unittest.TestCase):
         now = self.ann.finding(finding)
         self.assertEqual((now.count, now.open_count), (2, 0))
 
+    def test_agents_on_one_model_are_one_method(self):
+        self.assertEqual(self.ann.observe(self.subject, "v", method="Model-X").method, "model-x")
+        second = self.bob.observe(self.subject, "v", method="model-x")
+        self.assertEqual([(f.count, f.methods) for f in self.ann.findings(self.subject)], [(2, 1)])
+        self.assertEqual(list(self.ann.findings(self.subject, min_methods=2)), [])
+        with self.ann.watch(min_methods=2, prefix=self.subject) as watch:
+            self.bob.retract(second.id)
+            test = self.bob.observe(self.subject, "tested")
+            self.bob.derive([test.id], self.subject, "v", method="asan")
+            self.assertEqual(next(watch).methods, 2)
+        self.assertEqual({w.method for w in self.ann.explain(second.finding).witnesses}, {"model-x", "asan"})
+
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
         again = self.bob.observe(self.subject, "old", at=old.at + timedelta(seconds=1))

@@ -14,13 +14,13 @@ type Step struct {
 	HasRun, Keyed, Root bool
 }
 
-// Deciders calls keep for those of a finding's steps that give the same count, nodes and times as they all do, whatever claims
+// Deciders calls keep for those of a finding's steps that give the same count, nodes, methods and times as they all do, whatever claims
 // and records come later. All nodes choose alike. It overwrites the steps.
 //
 // No claim with a run is ever forgotten, since any may become the run's first report when others are withdrawn, and only that tells
 // a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, one with a BuiltAt, which may have
 // the newest code that a retraction leaves, a conclusion, which stands or falls with other findings, or a resolve.
-// Of the plain observations, it takes the ends of each stretch that one enrolment has signed between two of its origin's retractions.
+// Of the plain observations, it takes the ends of each stretch that one enrolment has signed, with one method, between two of its origin's retractions.
 func Deciders(steps []Step, census *counting.Census, order counting.Order, keep func(*Step)) {
 	var retractions []counting.Claim
 	var named []uint64 // the parents of those that go by their own time, which may be the earlier
@@ -67,14 +67,15 @@ func placeOf(c *counting.Claim) uint64 {
 }
 
 // keepEnds keeps each stretch's earliest and latest, which give the finding's times, and its highest id: a later retraction that leaves any, leaves that.
+// If it has a method, its lowest id stays too, which decides whether that is its origin's.
 func keepEnds(steps []Step, order counting.Order, keep func(*Step)) {
 	byStretch := func(a, b Step) int {
-		return cmp.Compare(uint64(a.Enrolment)<<32|uint64(a.Run), uint64(b.Enrolment)<<32|uint64(b.Run))
+		return cmp.Or(cmp.Compare(uint64(a.Enrolment)<<32|uint64(a.Run), uint64(b.Enrolment)<<32|uint64(b.Run)), cmp.Compare(a.Method, b.Method))
 	}
 	isEarlier := func(a, b *Step) bool { return a.At < b.At || a.At == b.At && order(&a.Claim, &b.Claim) < 0 }
 	slices.SortFunc(steps, byStretch)
 	for len(steps) > 0 {
-		earliest, latest, highest, n := &steps[0], &steps[0], &steps[0], 1
+		earliest, latest, lowest, highest, n := &steps[0], &steps[0], &steps[0], &steps[0], 1
 		for ; n < len(steps) && byStretch(steps[0], steps[n]) == 0; n++ {
 			s := &steps[n]
 			if isEarlier(s, earliest) {
@@ -86,10 +87,16 @@ func keepEnds(steps []Step, order counting.Order, keep func(*Step)) {
 			if order(&highest.Claim, &s.Claim) < 0 {
 				highest = s
 			}
+			if s.Method != 0 && order(&s.Claim, &lowest.Claim) < 0 {
+				lowest = s
+			}
 		}
 		keep(earliest)
 		keep(latest)
 		keep(highest)
+		if lowest.Method != 0 {
+			keep(lowest)
+		}
 		steps = steps[n:]
 	}
 }

@@ -193,6 +193,7 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
 	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.BuiltAt, run != 0
+	s.Method = methodOf(r, &e.Claim)
 	s.ReportRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report)
 	s.KeyRef = s.ReportRef
 	if e.Claim.Key != e.Claim.Report {
@@ -220,6 +221,14 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 		w.fileLink(r, &s)
 	}
 	return w.file(e.read.filing, &s, &e.Claim)
+}
+
+// methodOf returns a claim's method, if it can ever count.
+func methodOf(r *Row, c *claim.Claim) counting.Method {
+	if r.Role != counting.Own {
+		return 0
+	}
+	return counting.MethodOf(c.Method)
 }
 
 func (w *Writer) addStep(r *Row, s *Step) error {

@@ -158,20 +158,20 @@ func (w *Writer) voidCards(finding uint64, h *Head) {
 	w.cards.Put(appendCardKey(w.scratch[:0], h.Topic, finding, ofBystander), nil)
 }
 
-// appendStep appends what a step's row would tell, with a flag, and then its own numbers unless all are 0.
+// appendStep appends what a step's row would tell, with a flag, and then its own numbers and its method unless all are 0.
 func (t timeBase) appendStep(b []byte, s *Step, flag bool) []byte {
 	at, plain := t.short(s.At), s.Text == 0 && s.Clock == s.At && s.detail() == 0 && !s.hasExtras()
 	b = appendNumbers(b, at>>60<<33|uint64(s.Enrolment)<<1|bit(plain), at<<4|bit(flag)<<3|uint64(s.Role))
 	if plain {
 		return b
 	}
-	return appendSparse(b, s.appendOwn(make([]uint64, 0, ownNumbers))...)
+	return appendSparse(b, append(s.appendOwn(make([]uint64, 0, ownNumbers+1)), uint64(s.Method))...)
 }
 
 // readStep undoes appendStep.
 func (t timeBase) readStep(b []byte, seq uint64, s *Step) (rest []byte, flag bool, err error) {
 	var row [2]uint64
-	var n [ownNumbers]uint64
+	var n [ownNumbers + 1]uint64
 	if rest, err = readNumbers(b, row[:]); err == nil && row[0]&1 == 0 {
 		rest, err = readSparse(rest, n[:])
 	}

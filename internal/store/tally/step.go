@@ -31,7 +31,7 @@ type Sum struct {
 	Grown uint64
 	// Whether claims that can stand may share a run with those of another enrolment, and whether any is a conclusion.
 	Shared, Conclusions bool
-	// Irregular says that some step is a retraction, a resolve, a conclusion that needs a walk, or a borrowed derivation with a key.
+	// Irregular says that some step is a retraction, a resolve, a conclusion that needs a walk or a borrowed derivation with a key, or has a method.
 	Irregular bool
 }
 
@@ -55,7 +55,7 @@ func (s *Step) start(origins lineage.Origins) {
 func (s *Step) flag() {
 	s.Shared = s.Shared || s.Trace.SeveralRuns() || s.ReportRef != 0
 	s.Conclusions = s.Conclusions || s.Trace != 0
-	s.Irregular = s.Irregular || s.Trace.NeedsWalk() || s.Role == counting.Borrowed && s.KeyRef != 0
+	s.Irregular = s.Irregular || s.Trace.NeedsWalk() || s.Role == counting.Borrowed && s.KeyRef != 0 || s.Method != 0
 }
 
 // aim notes what the step needs of the parent of a retraction or a resolve.
@@ -80,7 +80,7 @@ func (s *Step) detail() uint64 {
 }
 
 func (s *Step) hasExtras() bool {
-	return s.Timed || s.ReportRef != 0 || s.KeyRef != 0 || s.BuiltAt != 0
+	return s.Timed || s.ReportRef != 0 || s.KeyRef != 0 || s.BuiltAt != 0 || s.Method != 0
 }
 
 func (s *Step) extras() [3]uint64 {
@@ -140,10 +140,13 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 	return nil
 }
 
-// stepNumbers is what a step's row cannot tell: numbers of its own, and then of its Sum unless it is the first.
-type stepNumbers [ownNumbers + sumNumbers]uint64
+// stepNumbers is what a step's row cannot tell: numbers of its own, then of its Sum unless it is the first, and last its Method.
+type stepNumbers [methodNumber + 1]uint64
 
 const ownNumbers, sumNumbers = 6, 11
+
+// methodNumber lies beyond the others, so that it lengthens no note that lacks it.
+const methodNumber = ownNumbers + sumNumbers
 
 // appendStep stores a step's note. An observation that starts a finding and has no run needs none.
 func (w *Writer) appendStep(finding uint64, s *Step) noteRef {
@@ -153,6 +156,9 @@ func (w *Writer) appendStep(finding uint64, s *Step) noteRef {
 	n := s.appendOwn(new(stepNumbers)[:0])
 	if s.Seq != finding {
 		n = s.appendSum(n, finding)
+	}
+	if s.Method != 0 {
+		n = append(n[:methodNumber], uint64(s.Method))
 	}
 	return w.appendNote(finding, n...)
 }
@@ -200,11 +206,12 @@ func originsIn(n []uint64, usual lineage.Origins) lineage.Origins {
 	return lineage.Origins{Ref: n[0] ^ nearRef(usual), Size: uint32(n[1] - 1)}
 }
 
-// setOwn undoes appendOwn, in a step that has its row's fields alone.
+// setOwn undoes appendOwn, in a step that has its row's fields alone. The last number is its Method.
 func (s *Step) setOwn(n []uint64) {
 	s.Text, s.Clock = RunRef(n[0]), s.At+n[1]
 	setDetail(&s.Claim, n[2])
 	s.setExtras(n[3:])
+	s.Method = counting.Method(n[len(n)-1])
 }
 
 // setSum undoes appendSum.

@@ -32,6 +32,7 @@ const (
 type Options struct {
 	Project    string
 	Run        string // the user's name for this run of the tool
+	Method     string
 	BuiltAt    time.Time
 	NoMessages bool
 	Roots      []string // the project's root, in each form in which a tool may have it
@@ -175,7 +176,7 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 // says only that a tool reported the thing, and keeps the body out of the finding.
 func (item Item) observing(request client.Request, options *Options) Item {
 	if item.Skip == "" && item.Err == nil {
-		request.Kind, request.Verdict, request.BuiltAt = client.Observe, reported, options.BuiltAt
+		request.Kind, request.Verdict, request.BuiltAt, request.Method = client.Observe, reported, options.BuiltAt, options.Method
 		item.observed = &request
 		if item.fileRuns == nil {
 			item.fileRuns = []string{request.Run}

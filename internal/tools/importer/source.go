@@ -91,6 +91,9 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if len(options.Run) > claim.MaxRun {
 		return nil, fmt.Errorf("--run is longer than the limit of %d bytes", claim.MaxRun)
 	}
+	if len(claim.NormalVerdict(options.Method)) > claim.MaxMethod {
+		return nil, fmt.Errorf("--method is longer than the limit of %d bytes", claim.MaxMethod)
+	}
 	var err error
 	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
 		return nil, err

@@ -33,11 +33,12 @@ type statement struct {
 	Body     string     `json:"body,omitempty"`
 	Evidence []evidence `json:"evidence,omitempty"`
 	Run      string     `json:"run,omitempty"`
+	Method   string     `json:"method,omitempty"`
 }
 
 func (x extent) cut(s statement) statement {
 	return statement{Subject: terminal.Cut(s.Subject, x.name), Verdict: terminal.Cut(s.Verdict, x.name),
-		Body: terminal.Cut(s.Body, x.text), Run: terminal.Cut(s.Run, x.name), SameAs: terminal.Cut(s.SameAs, x.name)}
+		Body: terminal.Cut(s.Body, x.text), Run: terminal.Cut(s.Run, x.name), SameAs: terminal.Cut(s.SameAs, x.name), Method: terminal.Cut(s.Method, x.name)}
 }
 
 type evidence struct {
@@ -55,6 +56,7 @@ type tally struct {
 	ResolvedAt    *time.Time `json:"resolved_at,omitempty"`
 	ResolvedBy    string     `json:"resolved_by,omitempty"`
 	Nodes         int        `json:"nodes" jsonschema:"The different machines on which they did."`
+	Methods       int        `json:"methods" jsonschema:"The different tools or models that they named, at most one for each."`
 	FirstAt       *time.Time `json:"first_at,omitempty"`
 	LastAt        *time.Time `json:"last_at,omitempty"`
 	OtherVerdicts []rival    `json:"other_verdicts"`
@@ -78,7 +80,7 @@ type rival struct {
 
 func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
-	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, MoreVerdicts: len(e.Rivals) > x.rivals,
+	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, Methods: f.Methods, MoreVerdicts: len(e.Rivals) > x.rivals,
 		Cited: f.Cited, Withdrawn: f.CitedWithdrawn, grounds: f.Grounds(), Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
 		Untrusted: x.cut(statement{Subject: f.Subject, Verdict: f.Verdict, Body: f.Body, SameAs: f.SameAs})}
 	s.JoinedCount, s.JoinedOpen, s.joining = f.JoinedCount, f.JoinedOpenCount, f.Joining()
@@ -151,7 +153,7 @@ type shownClaim struct {
 func show(c client.Claim, x extent) shownClaim {
 	shown := shownClaim{ID: c.ID, Kind: c.Kind, Agent: c.Agent, At: c.At, AcceptedAt: c.AcceptedAt, Confidence: c.Confidence,
 		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld, Stands: c.Stands, Why: c.Why, About: c.About,
-		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: x.cut(statement{Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Run: c.Run, SameAs: c.SameAs})}
+		Report: c.Report, Key: c.Key, BuiltAt: c.BuiltAt, Untrusted: x.cut(statement{Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Run: c.Run, Method: c.Method, SameAs: c.SameAs})}
 	if c.Kind == client.Relay {
 		shown.AssertedBy = c.AssertedBy
 	}
@@ -164,7 +166,8 @@ func show(c client.Claim, x extent) shownClaim {
 func showWitnesses(testimony []client.Testimony, x extent) []shownClaim {
 	return showFirst(testimony, x.claims, func(w client.Testimony) shownClaim {
 		return show(client.Claim{ID: w.ID, Kind: w.Kind, Agent: w.Origin, At: w.At, Confidence: w.Confidence, Retracted: w.Retracted,
-			WithdrawnBy: w.WithdrawnBy, About: w.About, Withheld: w.Withheld, Subject: w.Subject, SameAs: w.SameAs, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run}, x)
+			WithdrawnBy: w.WithdrawnBy, About: w.About, Withheld: w.Withheld, Subject: w.Subject, SameAs: w.SameAs, Verdict: w.Verdict, Body: w.Body, Evidence: w.Evidence, Run: w.Run,
+			Method: w.Method, BuiltAt: w.BuiltAt}, x)
 	})
 }
 

@@ -170,6 +170,7 @@ func (a explainAnswer) headline() string {
 		say(a.Claim.Withheld, "The lab has withheld its body and evidence.")
 	}
 	say(a.Count > 1 && a.Nodes == 1, "All who count signed on one machine.")
+	say(a.Count > 1 && a.Methods == 1, "Those who count named only one method between them.")
 	say(len(a.SharedEvidence) > 0, "Some witnesses gave the same evidence, so they may not be independent: %d gave some of their own.", a.OwnEvidence)
 	say(len(a.Uncounted) > 0, "Others said this and do not count: see uncounted.")
 	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")

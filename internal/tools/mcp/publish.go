@@ -40,6 +40,7 @@ type observeInput struct {
 	About      []string   `json:"about,omitempty" jsonschema:"The ids of up to 16 claims that your work concerns, such as the bug that you tested a patch for. They affect no count."`
 	Run        string     `json:"run,omitempty" jsonschema:"If others may report the same job or report: its id or hash. All who give one run count once."`
 	Report     string     `json:"report,omitempty" jsonschema:"With run, if that job made several reports: this one's hash."`
+	Method     string     `json:"method,omitempty" jsonschema:"The tool that showed this, such as libfuzzer, or your model's name if it is your own judgement."`
 	BuiltAt    time.Time  `json:"built_at,omitzero" jsonschema:"When the code that you tested was checked out, in RFC 3339, if you know. Code from before a resolve reopens nothing."`
 	Key        string     `json:"key,omitempty" jsonschema:"If you may send this again unchanged, as from a saved file: a name for it. Once you retract it, it then stays retracted."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
@@ -58,6 +59,7 @@ type deriveInput struct {
 	Verdict    string     `json:"verdict,omitempty" jsonschema:"A short label such as exploitable or duplicate-of:BUG-7."`
 	Finding    string     `json:"finding,omitempty" jsonschema:"In place of subject and verdict: the id of the finding that you conclude."`
 	Body       string     `json:"body,omitempty" jsonschema:"Your reasoning. Required if there is no verdict."`
+	Method     string     `json:"method,omitempty" jsonschema:"The model or tool that reasoned it out."`
 	Evidence   []evidence `json:"evidence,omitempty"`
 	Key        string     `json:"key,omitempty" jsonschema:"If you may send this again unchanged, as from a saved file: a name for it. Once you retract it, it then stays retracted."`
 	Confidence *float64   `json:"confidence,omitempty" jsonschema:"From 0 to 1."`
@@ -90,7 +92,8 @@ type publishAnswer struct {
 
 func (s *server) observe(ctx context.Context, in observeInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Observe, Subject: claim.NormalSubject(in.Subject), Verdict: claim.NormalVerdict(in.Verdict),
-		About: in.About, Finding: in.Finding, Run: in.Run, Report: in.Report, Key: in.Key, BuiltAt: in.BuiltAt, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Run: in.Run, Report: in.Report, Key: in.Key, BuiltAt: in.BuiltAt, Method: in.Method,
+		Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error) {
@@ -99,7 +102,7 @@ func (s *server) relay(ctx context.Context, in relayInput) (publishAnswer, error
 
 func (s *server) derive(ctx context.Context, in deriveInput) (publishAnswer, error) {
 	return s.publish(ctx, client.Request{Kind: client.Derive, Parents: in.Parents, Subject: in.Subject, Verdict: in.Verdict,
-		About: in.About, Finding: in.Finding, Key: in.Key, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
+		About: in.About, Finding: in.Finding, Key: in.Key, Method: in.Method, Body: in.Body, Evidence: requestEvidence(in.Evidence), Confidence: in.Confidence})
 }
 
 func (s *server) retract(ctx context.Context, in retractInput) (publishAnswer, error) {

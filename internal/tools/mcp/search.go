@@ -24,25 +24,26 @@ const (
 )
 
 type searchInput struct {
-	Q        string `json:"q,omitempty" jsonschema:"Words or parts of words that the subject holds, or a verdict, such as 2031-0042 or libfoo parse."`
-	Subject  string `json:"subject,omitempty" jsonschema:"The exact subject, such as CVE-2031-0042 or libfoo/parse.c:88. Case matters."`
-	Prefix   string `json:"prefix,omitempty" jsonschema:"The exact beginning of a subject."`
-	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
-	MinCount int    `json:"min_count,omitempty" jsonschema:"Only findings that at least this many agents observed."`
-	MinNodes int    `json:"min_nodes,omitempty" jsonschema:"Only findings that were observed on at least this many machines."`
-	Open     bool   `json:"open,omitempty" jsonschema:"Leave out what is resolved, and make min_count and sort go by the agents that saw it since."`
-	Joined   bool   `json:"joined,omitempty" jsonschema:"Give one finding for each joined bug, and go by joined_count."`
-	Links    bool   `json:"links,omitempty" jsonschema:"Give the links between subjects too."`
-	Since    string `json:"since,omitempty" jsonschema:"Only findings observed at or after this: an age such as 2h or 7d, or a time such as 2031-05-01T00:00:00Z."`
-	Sort     string `json:"sort,omitempty" jsonschema:"count, to get the highest counts of all that match. By default you get the newest."`
-	Limit    int    `json:"limit,omitempty" jsonschema:"How many findings to return: 10 by default, 50 at most."`
-	After    string `json:"after,omitempty" jsonschema:"The next value of the page before."`
+	Q          string `json:"q,omitempty" jsonschema:"Words or parts of words that the subject holds, or a verdict, such as 2031-0042 or libfoo parse."`
+	Subject    string `json:"subject,omitempty" jsonschema:"The exact subject, such as CVE-2031-0042 or libfoo/parse.c:88. Case matters."`
+	Prefix     string `json:"prefix,omitempty" jsonschema:"The exact beginning of a subject."`
+	Verdict    string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
+	MinCount   int    `json:"min_count,omitempty" jsonschema:"Only findings that at least this many agents observed."`
+	MinNodes   int    `json:"min_nodes,omitempty" jsonschema:"Only findings that were observed on at least this many machines."`
+	MinMethods int    `json:"min_methods,omitempty" jsonschema:"Only findings that were observed with at least this many different tools or models."`
+	Open       bool   `json:"open,omitempty" jsonschema:"Leave out what is resolved, and make min_count and sort go by the agents that saw it since."`
+	Joined     bool   `json:"joined,omitempty" jsonschema:"Give one finding for each joined bug, and go by joined_count."`
+	Links      bool   `json:"links,omitempty" jsonschema:"Give the links between subjects too."`
+	Since      string `json:"since,omitempty" jsonschema:"Only findings observed at or after this: an age such as 2h or 7d, or a time such as 2031-05-01T00:00:00Z."`
+	Sort       string `json:"sort,omitempty" jsonschema:"count, to get the highest counts of all that match. By default you get the newest."`
+	Limit      int    `json:"limit,omitempty" jsonschema:"How many findings to return: 10 by default, 50 at most."`
+	After      string `json:"after,omitempty" jsonschema:"The next value of the page before."`
 	staleInput
 }
 
 func (s *server) query(ctx context.Context, in searchInput) (q client.FindingQuery, err error) {
 	q = client.FindingQuery{Search: in.Q, Subject: in.Subject, Prefix: in.Prefix, Verdict: in.Verdict, MinCount: in.MinCount,
-		MinNodes: in.MinNodes, Open: in.Open, Joined: in.Joined, Links: in.Links,
+		MinNodes: in.MinNodes, MinMethods: in.MinMethods, Open: in.Open, Joined: in.Joined, Links: in.Links,
 		ByCount: in.Sort == "count", Limit: min(cmp.Or(in.Limit, defaultFindings), maxFindings), After: in.After}
 	if in.Sort != "" && !q.ByCount {
 		return q, fmt.Errorf("sort: must be count or left out, not %q", in.Sort)

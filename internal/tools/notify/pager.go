@@ -68,7 +68,7 @@ var errLimit = errors.New("the limit is reached")
 // Run reports until ctx ends, with its state in the file at path.
 func (p Pager) Run(ctx context.Context, path string) (err error) {
 	t := p.Threshold
-	saved, existed, err := openState(path, selection{t.MinCount, t.MinCited, t.MinNodes, t.Verdict, t.Prefix, t.Open, t.Joined, t.Links})
+	saved, existed, err := openState(path, selection{t.MinCount, t.MinCited, t.MinNodes, t.MinMethods, t.Verdict, t.Prefix, t.Open, t.Joined, t.Links})
 	if err != nil {
 		return err
 	}

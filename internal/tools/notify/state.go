@@ -55,14 +55,15 @@ type snapshot struct {
 
 // selection is the part of a threshold that decides which findings stand.
 type selection struct {
-	MinCount int    `json:"min_count,omitzero"`
-	MinCited int    `json:"min_cited,omitzero"`
-	MinNodes int    `json:"min_nodes,omitzero"`
-	Verdict  string `json:"verdict,omitempty"`
-	Prefix   string `json:"prefix,omitempty"`
-	Open     bool   `json:"open,omitzero"`
-	Joined   bool   `json:"joined,omitzero"`
-	Links    bool   `json:"links,omitzero"`
+	MinCount   int    `json:"min_count,omitzero"`
+	MinCited   int    `json:"min_cited,omitzero"`
+	MinNodes   int    `json:"min_nodes,omitzero"`
+	MinMethods int    `json:"min_methods,omitzero"`
+	Verdict    string `json:"verdict,omitempty"`
+	Prefix     string `json:"prefix,omitempty"`
+	Open       bool   `json:"open,omitzero"`
+	Joined     bool   `json:"joined,omitzero"`
+	Links      bool   `json:"links,omitzero"`
 }
 
 // numbersOf returns a finding with the numbers that the selection goes by.
@@ -78,7 +79,7 @@ func (s selection) reachedBy(f client.Finding) bool {
 	if s.Open && f.OpenCount < max(s.MinCount, 1) {
 		return false
 	}
-	return f.Count >= s.MinCount && f.Cited >= s.MinCited && f.Nodes >= s.MinNodes
+	return f.Count >= s.MinCount && f.Cited >= s.MinCited && f.Nodes >= s.MinNodes && f.Methods >= s.MinMethods
 }
 
 // known is enough of a finding to report its fall, even if the node no longer has it.

@@ -37,6 +37,8 @@ function fields(c) {
     ["Verdict", c.verdict && statement(c)],
     ["Body", c.withheld ? withheld() : c.body && prose(c.body)],
     ["Evidence", evidenceList(c.evidence)],
+    ["Method", c.method && quoted(c.method)],
+    ["Built", c.built_at && time(c.built_at)],
     ["Run", c.run && quoted(c.run)],
     ["Confidence", c.confidence?.toString()],
     ["Dropped", c.drop?.join(", ")],

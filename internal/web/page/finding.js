@@ -37,6 +37,7 @@ const verdictCard = (f, current, subject) =>
       { class: "figures" },
       figure(f.count, "count", true),
       figure(f.nodes, f.nodes === 1 ? "node" : "nodes"),
+      f.methods > 0 && figure(f.methods, f.methods === 1 ? "method" : "methods"),
       figure(f.claims, f.claims === 1 ? "message" : "messages"),
       figure(f.cited, "cited"),
     ),

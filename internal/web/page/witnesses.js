@@ -57,6 +57,8 @@ function counted(testimony, changes) {
       [
         w.withheld ? withheld() : w.body && account(w.body),
         folded(w.evidence, inSight.pieces, "piece", evidenceList),
+        w.method && html("div", { class: "evidence" }, "method ", quoted(w.method)),
+        w.built_at && html("div", { class: "evidence" }, "built ", time(w.built_at)),
         w.run && html("div", { class: "evidence" }, "run ", quoted(w.run)),
         w.about && html("div", { class: "evidence" }, "about ", claimLinks(w.about)),
         changed
