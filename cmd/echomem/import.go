@@ -36,13 +36,15 @@ func newImportCommand() *cobra.Command {
 			"standard input). A bad file, line or result is named and the rest are published; the\n" +
 			"exit code is then 1. One report counts once, however many agents import it.",
 		Example: "  echomem import claims.jsonl\n  echomem import scan.sarif --project libfoo --root .\n" +
-			"  echomem import crashes/*.log --project libfoo",
+			"  echomem import crashes/*.log --project libfoo\n  echomem import asan.log --project libfoo --attach crash-5ba9",
 		Args:              arguments(1, math.MaxInt),
 		ValidArgsFunction: completeFiles,
 	}
 	var options importer.Options
 	cmd.Flags().StringVar(&options.Project, "project", "", "the `NAME` or address of what was scanned or run, in place of the one that a report gives")
 	cmd.Flags().StringVar(&options.Run, "run", "", "a `NAME` for this run of the tool, if you ran it yourself and another agent may have got the same bytes")
+	var evidence evidenceFlags
+	evidence.addTo(cmd)
 	methodFlag(cmd, &options.Method)
 	builtAtFlag(cmd, &options.BuiltAt)
 	cmd.Flags().BoolVar(&options.Suppressed, "suppressed", false, "import suppressed SARIF results too")
@@ -71,7 +73,10 @@ func newImportCommand() *cobra.Command {
 	publish := withSession(cmd, func(s *session, args []string) error {
 		return publishFiles(s, args, options)
 	}).RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if options.Evidence, err = evidence.read(); err != nil {
+			return err
+		}
 		debug.SetGCPercent(25) // a report is held whole, and by default garbage would double that
 		if *dryRun {
 			return listFiles(&session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}, args, options)

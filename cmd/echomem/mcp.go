@@ -13,11 +13,12 @@ import (
 func init() { commands = append(commands, newMCPCommand) }
 
 func newMCPCommand() *cobra.Command {
+	var files string
 	cmd := &cobra.Command{
 		Use:   "mcp",
 		Short: "Serve the Model Context Protocol on standard input and output",
 		Long: "Serve the Model Context Protocol on standard input and output, as the agent that\n" +
-			"ECHOMEM_TOKEN names. The tools are search, explain, compare, observe, relay, derive, retract and resolve.\n" +
+			"ECHOMEM_TOKEN names. The tools are search, explain, compare, fetch, observe, report, relay, derive, retract and resolve.\n" +
 			"Run one server for each agent: its token is the origin that counts.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -29,13 +30,14 @@ func newMCPCommand() *cobra.Command {
 			// collecting a tiny heap every few calls, would take two thirds of the server's CPU.
 			runtime.GOMAXPROCS(1)
 			debug.SetGCPercent(400)
-			err = mcp.New(node, version()).Run(cmd.Context(), mcp.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()})
+			err = mcp.New(node, version(), files).Run(cmd.Context(), mcp.Lines{In: cmd.InOrStdin(), Out: cmd.OutOrStdout()})
 			if cmd.Context().Err() == nil {
 				return err
 			}
 			return nil
 		},
 	}
+	cmd.Flags().StringVar(&files, "files", ".", "the `DIR` beneath which tools may read logs and attachments, and write what they fetch")
 	cmd.Flags().Bool("json", true, "accepted as by every command that talks to a node; the protocol is always JSON")
 	return cmd
 }

@@ -63,9 +63,10 @@ func mcpProcess(node *cluster.Process, agent int) *exec.Cmd {
 	return server
 }
 
-func connectAgent(t *testing.T, node *cluster.Process, agent int) mcpAgent {
+func connectAgent(t *testing.T, node *cluster.Process, agent int, flags ...string) mcpAgent {
 	t.Helper()
 	server := mcpProcess(node, agent)
+	server.Args = append(server.Args, flags...)
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(t.Context(), &mcp.CommandTransport{Command: server}, nil)
 	must(t, err)
 	t.Cleanup(func() { must(t, session.Close()) })
@@ -147,7 +148,7 @@ func TestMCPStory(t *testing.T) {
 		names = append(names, tool.Name)
 	}
 	slices.Sort(names)
-	if strings.Join(names, " ") != "claims compare derive explain health next observe relay resolve retract same search" {
+	if strings.Join(names, " ") != "claims compare derive explain fetch health next observe relay report resolve retract same search" {
 		t.Fatalf("tools: %v", names)
 	}
 

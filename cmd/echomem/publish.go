@@ -21,7 +21,7 @@ type publishFlags struct {
 	request      client.Request
 	confidence   float64
 	bodyFile     string
-	evidence     []string
+	evidence     evidenceFlags
 	allowPending bool
 }
 
@@ -59,7 +59,7 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		flags.StringVar(&p.request.Key, "key", "", "a name for what this says; once a claim of yours with that key, run or report is withdrawn, it stays so")
 		flags.StringVar(&p.request.Finding, "finding", "", "in place of a subject and verdict, the `id` of the finding to join")
 		flags.StringSliceVar(&p.request.About, "about", nil, "the `ids` of claims that it concerns but does not rest on, such as the bug that a patch fixes; may be repeated")
-		flags.StringArrayVarP(&p.evidence, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
+		p.evidence.addTo(cmd)
 	}
 	return p
 }
@@ -98,10 +98,10 @@ func (p *publishFlags) build() (client.Request, error) {
 	if p.cmd.Flags().Changed("confidence") {
 		request.Confidence = &p.confidence
 	}
-	for _, text := range p.evidence {
-		request.Evidence = append(request.Evidence, parseEvidence(text))
-	}
 	var err error
+	if request.Evidence, err = p.evidence.read(); err != nil {
+		return request, err
+	}
 	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
 		return request, err
 	}

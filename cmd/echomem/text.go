@@ -37,6 +37,7 @@ const hashMark = "sha256:"
 func evidenceText(list ...client.Evidence) []string {
 	var texts []string
 	for _, e := range list {
+		e = e.WithoutBytes()
 		switch {
 		case e.SHA256 == "":
 			texts = append(texts, e.URI)

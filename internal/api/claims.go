@@ -162,7 +162,7 @@ func (s *server) listClaims(c *call, params *claimsParams) (client.ClaimPage, er
 		return client.ClaimPage{}, err
 	}
 	held, next, err := s.Queries.Claims(c, q)
-	return client.ClaimPage{Claims: mapped(held, func(r query.Resolved) client.Claim { return claimOf(&r) }), Next: next}, err
+	return client.ClaimPage{Claims: mapped(held, func(r query.Resolved) client.Claim { return listedClaimOf(&r) }), Next: next}, err
 }
 
 func (s *server) listIDs(_ *call, params *idsParams) (page client.IDPage, err error) {

@@ -46,6 +46,13 @@ func claimOf(r *query.Resolved) client.Claim {
 	return c
 }
 
+// listedClaimOf is claimOf for lists and explanations, which show no attached bytes.
+func listedClaimOf(r *query.Resolved) client.Claim {
+	c := claimOf(r)
+	c.OmitAttachedBytes()
+	return c
+}
+
 func evidenceOf(e claim.Evidence) client.Evidence {
 	return client.Evidence{URI: e.URI, SHA256: hex.EncodeToString(e.SHA256)}
 }

@@ -42,7 +42,7 @@ func (s *server) explainClaim(c *call, params *explainParams) (client.Explanatio
 		return client.Explanation{}, goneSince(err)
 	}
 	e, err := s.explain(c, &found)
-	e.Claim = new(claimOf(&found.Claim))
+	e.Claim = new(listedClaimOf(&found.Claim))
 	return e, goneSince(err)
 }
 
@@ -81,7 +81,7 @@ func (s *server) explain(c *call, found *explain.Explanation) (client.Explanatio
 }
 
 func testimonyOf(held *query.Resolved) client.Testimony {
-	c := claimOf(held)
+	c := listedClaimOf(held)
 	return client.Testimony{
 		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Evidence: c.Evidence, Confidence: c.Confidence,
@@ -91,7 +91,7 @@ func testimonyOf(held *query.Resolved) client.Testimony {
 }
 
 func sharedOf(shared query.SharedEvidence) client.SharedEvidence {
-	return client.SharedEvidence{Evidence: evidenceOf(shared.Evidence), Origins: shared.Origins, Withheld: shared.Withheld}
+	return client.SharedEvidence{Evidence: evidenceOf(shared.Evidence).WithoutBytes(), Origins: shared.Origins, Withheld: shared.Withheld}
 }
 
 func changedOf(c explain.Changed) client.ChangedVerdict {

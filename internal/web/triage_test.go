@@ -56,6 +56,26 @@ func TestARegressionSaysWhoSawWhat(t *testing.T) {
 	b.atBothWidths("regression")
 }
 
+func TestThePageShowsMethodsAndNoAttachedBytes(t *testing.T) {
+	n := startNode(t)
+	attached := claim.Evidence{URI: "data:application/octet-stream;name=crash-1;base64,dGhlIGlucHV0Cg==", SHA256: make([]byte, 32)}
+	sighting := claim.Claim{Kind: claim.Observe, Subject: "tlv", Verdict: "crashes", Method: "model-x", Evidence: []claim.Evidence{attached}}
+	n.sign(1, sighting)
+	id := n.sign(2, sighting)
+	n.raise("other", 1)
+	b := signedIn(t, n)
+	b.visit("#/?methods=1")
+	b.expect(".findings [data-label=Subject]", "tlv")
+	b.await(".findings [data-label=Nodes]", "(1 method)")
+	b.atBothWidths("methods")
+	b.visit(findingAddress("tlv", "crashes"))
+	b.await("[data-key=witnesses]", "method model-x")
+	b.await("[data-key=witnesses]", "attached: crash-1, 10 bytes sha256:")
+	b.atBothWidths("attached")
+	b.visit("#/claim?id=" + id.String())
+	b.await("[data-key=claim]", "attached: crash-1, 10 bytes sha256:")
+}
+
 func TestASearchKeepsTheFilters(t *testing.T) {
 	n := startNode(t)
 	n.raise("tlv twice", 2)

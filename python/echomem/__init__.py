@@ -1,5 +1,6 @@
 """Client of echomem, a shared memory that tells fresh corroboration from echoes."""
 
+from .attachments import BadAttachment, attach
 from .client import Client
 from .errors import EchomemError, Problem, Unreachable
 from .models import (
@@ -34,6 +35,7 @@ from .stream import Stream
 
 __all__ = [
     "AgentUsage",
+    "BadAttachment",
     "ChangedVerdict",
     "Claim",
     "Client",
@@ -64,4 +66,5 @@ __all__ = [
     "View",
     "Witness",
     "Work",
+    "attach",
 ]

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from itertools import compress, count
@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
+from .attachments import BadAttachment, is_attachment, unpack
 from .clock import NodeClock
 from .errors import Problem
 from .models import (
@@ -247,6 +248,44 @@ class Client:
             if part is not None:
                 part |= view
         return parse(Explanation, reply)
+
+    def fetch(self, any_id: str, out: str | os.PathLike[str]) -> list[Path]:
+        """Write the files attached to a claim, or to a finding's claims that are not withdrawn, in a folder.
+
+        It makes their names safe, replaces no file and follows no URI. If any does not match its
+        hash, it writes the others and raises BadAttachment.
+        """
+        paths: dict[str, Path] = {}
+        bad: list[str] = []
+
+        def wanted(evidence: Evidence) -> bool:
+            return is_attachment(evidence) and evidence.sha256 not in paths
+
+        for carrier in [self.claim(any_id)] if "-" in any_id else self._carriers(any_id, wanted):
+            for evidence in filter(wanted, carrier.evidence):
+                if attachment := unpack(evidence):
+                    paths[attachment.sha256] = attachment.save(Path(out))
+                else:
+                    bad.append(carrier.id)
+        if bad:
+            error = BadAttachment(f"an attachment of claim {bad[0]} does not match its hash")
+            error.paths = list(paths.values())
+            raise error
+        return list(paths.values())
+
+    def _carriers(self, finding_id: str, wanted: Callable[[Evidence], bool]) -> Iterator[Claim]:
+        """Yield a finding's claims that have wanted evidence and are not withdrawn."""
+        after, last = None, None
+        while True:
+            page = self._read(f"/v1/findings/{quote(finding_id, safe='')}/evidence", after=after)
+            for given in page["evidence"]:
+                if given["claim"] != last and wanted(parse(Evidence, given)):
+                    last = given["claim"]
+                    carrier = self.claim(last)
+                    if not (carrier.retracted or carrier.revoked):
+                        yield carrier
+            if not (after := page.get("next")):
+                return
 
     def findings(
         self,

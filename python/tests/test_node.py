@@ -3,14 +3,16 @@
 import multiprocessing
 import os
 import subprocess
+import tempfile
 import threading
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from unittest.mock import patch
 
-from echomem import Client, Evidence, FeedEvent, Problem, Request, Status, Unreachable
+from echomem import BadAttachment, Client, Evidence, FeedEvent, Problem, Request, Status, Unreachable, attach
 
 ABSENT = "0" * 15 + "1-" + "0" * 64
 
@@ -150,6 +152,26 @@ class RealNode(unittest.TestCase):
             self.bob.derive([test.id], self.subject, "v", method="asan")
             self.assertEqual(next(watch).methods, 2)
         self.assertEqual({w.method for w in self.ann.explain(second.finding).witnesses}, {"model-x", "asan"})
+
+    def test_attachments_are_fetched_under_safe_names(self):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        data, out = os.urandom(6000), folder / "out"
+        (folder / "crash 1").write_bytes(data)
+        first = self.ann.observe(self.subject, "v", evidence=[attach(folder / "crash 1"), Evidence("u")])
+        other = attach("x", b"other")
+        hostile = Evidence(other.uri.replace("name=x", "name=..%2F.crash%201"), other.sha256)
+        second = self.bob.observe(self.subject, "v", evidence=[attach("again", data), hostile])
+        want = {out / "crash_1": data, out / f"{other.sha256[:12]}-crash_1": b"other"}
+        for _ in range(2):
+            self.assertEqual({path: path.read_bytes() for path in self.bob.fetch(first.finding, out)}, want)
+        self.assertTrue(next(self.bob.claims(first.finding)).evidence[0].uri.endswith(";size=6000"))
+
+        self.bob.retract(second.id)
+        self.bob.observe(self.subject, "v", evidence=[Evidence(other.uri, "0" * 64)])
+        with self.assertRaises(BadAttachment) as raised:
+            self.ann.fetch(first.finding, out)
+        self.assertEqual(raised.exception.paths, self.ann.fetch(first.id, out))
+        self.assertRaisesRegex(ValueError, "give its URI", attach, "large", data + b"!")
 
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))

@@ -129,6 +129,7 @@ func (f Follower) read(ctx context.Context, ids []string) ([]client.Claim, error
 	for i, id := range ids {
 		reads.Go(func() (err error) {
 			claims[i], err = f.Node.Claim(ctx, id)
+			claims[i].OmitAttachedBytes() // as in the list that came first
 			return err
 		})
 	}

@@ -2,18 +2,22 @@ package importer
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/tools/importer/crashlog"
 	"tallowreach.example/echomem/internal/tools/importer/sarif"
@@ -34,6 +38,7 @@ type Options struct {
 	Run        string // the user's name for this run of the tool
 	Method     string
 	BuiltAt    time.Time
+	Evidence   []client.Evidence // for every result and fault
 	NoMessages bool
 	Roots      []string // the project's root, in each form in which a tool may have it
 
@@ -106,7 +111,20 @@ func openSARIF(text io.Reader, size int64, pipe *arrivals, options Options) (*So
 	}), nil
 }
 
-func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
+// A fileHash hashes a file as it is read, until that proves to be no log.
+type fileHash struct {
+	hash     hash.Hash
+	unwanted atomic.Bool // a pipe is read ahead
+}
+
+func (f *fileHash) Write(b []byte) (int, error) {
+	if f.unwanted.Load() {
+		return len(b), nil
+	}
+	return f.hash.Write(b)
+}
+
+func openLog(text io.Reader, pipe *arrivals, file *fileHash, options Options) (*Source, error) {
 	log, err := crashlog.ReadLive(text, crashlog.Options{Own: options.Own, Library: options.Library, HasFile: options.HasFile}, pipe.of)
 	switch {
 	case errors.Is(err, crashlog.ErrNoReport):
@@ -118,6 +136,7 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 	case len(options.Rebases) > 0 || options.Suppressed:
 		return nil, errors.New("--rebase and --suppressed are for a SARIF report, and this is a sanitizer's log")
 	}
+	whole := client.Evidence{SHA256: hex.EncodeToString(file.hash.Sum(nil))}
 	return sourceOf(Sanitizer, log.Warnings, log.Faults, func(fault crashlog.Fault) Item {
 		item := Item{Where: "line " + strconv.Itoa(fault.Line), Err: fault.Err, read: fault.Arrived}
 		if fault.Err != nil {
@@ -133,7 +152,7 @@ func openLog(text io.Reader, pipe *arrivals, options Options) (*Source, error) {
 		}
 		return item.observing(client.Request{
 			Subject: options.Project + " " + fault.Name, Body: fault.Text,
-			Run: first, Evidence: []client.Evidence{{URI: logScheme + first}},
+			Run: first, Evidence: []client.Evidence{{URI: logScheme + first}, whole},
 		}, &options)
 	}), nil
 }
@@ -177,6 +196,9 @@ func sourceOf[T any](format Format, warnings []string, all []T, item func(T) Ite
 func (item Item) observing(request client.Request, options *Options) Item {
 	if item.Skip == "" && item.Err == nil {
 		request.Kind, request.Verdict, request.BuiltAt, request.Method = client.Observe, reported, options.BuiltAt, options.Method
+		if added := options.Evidence; len(added) > 0 { // a result's last locations make room
+			request.Evidence = slices.Concat(request.Evidence[:min(len(request.Evidence), claim.MaxEvidence-len(added))], added)
+		}
 		item.observed = &request
 		if item.fileRuns == nil {
 			item.fileRuns = []string{request.Run}

@@ -6,6 +6,7 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -74,6 +75,13 @@ type Source struct {
 	waited bool
 }
 
+// ErrLinesTakeNoOptions is Open's answer to Options for a file that is neither a report nor a log.
+var ErrLinesTakeNoOptions = errors.New(`such flags as --root, --run and --no-messages are for a SARIF report, or a sanitizer's log with --project; ` +
+	`a line of JSON Lines is published as it is, and gives its own "run", "method" and "evidence"`)
+
+// maxAddedEvidence leaves room for a file's own.
+const maxAddedEvidence = claim.MaxEvidence / 2
+
 // Open starts to read a file. It is SARIF if its name or its first object says
 // so. It is a log if a sanitizer's report starts near its top; since that may come
 // after any amount of a program's output, so is any other file that has a project.
@@ -94,11 +102,15 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if len(claim.NormalVerdict(options.Method)) > claim.MaxMethod {
 		return nil, fmt.Errorf("--method is longer than the limit of %d bytes", claim.MaxMethod)
 	}
+	if len(options.Evidence) > maxAddedEvidence {
+		return nil, fmt.Errorf("evidence: an import takes up to %d pieces and attachments, not %d", maxAddedEvidence, len(options.Evidence))
+	}
 	var err error
 	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
 		return nil, err
 	}
-	pipe := &arrivals{Reader: transform.NewReader(file, unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0, now: time.Now}
+	hashed := &fileHash{hash: sha256.New()}
+	pipe := &arrivals{Reader: transform.NewReader(io.TeeReader(file, hashed), unicode.BOMOverride(transform.Nop)), live: sizeOf(file) == 0, now: time.Now}
 	if spool, ok := file.(*Spool); ok {
 		pipe.now = func() time.Time { return spool.came }
 	}
@@ -108,14 +120,15 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 		return nil, err
 	}
 	if strings.HasSuffix(strings.TrimSuffix(strings.ToLower(name), ".json"), ".sarif") || isSARIF(head) {
+		hashed.unwanted.Store(true)
 		return openSARIF(text, sizeOf(file), pipe, options)
 	}
 	kinds := lineKinds(head)
 	switch {
 	case kinds.reports > 0 && !kinds.mostlyRequests() || options.Project != "":
-		return openLog(text, pipe, options)
+		return openLog(text, pipe, hashed, options)
 	case !reflect.ValueOf(options).IsZero():
-		return nil, errors.New(`such flags as --root, --run and --no-messages are for a SARIF report, or a sanitizer's log with --project; a line of JSON Lines is published as it is, and gives its own "run"`)
+		return nil, ErrLinesTakeNoOptions
 	}
 	if err := checkLayout(head); err != nil && !kinds.mostlyRequests() {
 		return nil, err
@@ -123,6 +136,7 @@ func open(name string, file io.Reader, options Options) (*Source, error) {
 	if kinds.objects == 0 && len(head) == text.Size() && len(bytes.TrimSpace(head)) > 0 {
 		return nil, errors.New("no line near the top is a JSON object; if this is a sanitizer's log, name its project with --project NAME")
 	}
+	hashed.unwanted.Store(true)
 	return &Source{Format: JSONLines, Items: lines(text, pipe, changedAt(file))}, nil
 }
 

@@ -158,7 +158,7 @@ func show(c client.Claim, x extent) shownClaim {
 		shown.AssertedBy = c.AssertedBy
 	}
 	shown.Untrusted.Evidence = showFirst(c.Evidence, x.evidence, func(e client.Evidence) evidence {
-		return evidence{URI: terminal.Cut(e.URI, x.text), SHA256: e.SHA256}
+		return evidence{URI: terminal.Cut(e.WithoutBytes().URI, x.text), SHA256: e.SHA256}
 	})
 	return shown
 }

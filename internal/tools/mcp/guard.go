@@ -73,7 +73,7 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	node := s.node.With(client.Stale())
 	traces := make(traces, len(evidence))
 	for i := range traces {
-		traces[i] = trace{piece: evidence[i], shown: &s.shown}
+		traces[i] = trace{piece: evidence[i].WithoutBytes(), shown: &s.shown}
 	}
 	if err = traces.follow(ctx, node, finding); err == nil {
 		err = traces.meetShown(ctx, node, finding)

@@ -95,6 +95,14 @@ export const claimLink = (id) => html("a", { class: "id", href: route("claim", {
 /** @type {(ids?: string[]) => Child} */
 export const claimLinks = (ids) => ids?.map((id) => [claimLink(id), " "]);
 
+/** An attached file is shown by its name and size, with none of its bytes. @type {(uri: string) => Child} */
+function place(uri) {
+  const attached = /^data:application\/octet-stream;name=(.*?);(?:size=(\d+)$|base64,([^=]*))/s.exec(uri);
+  if (!attached) return quoted(uri);
+  const [, name = "", size, bytes = ""] = attached;
+  return ["attached: ", quoted(name), `, ${plural(Number(size ?? Math.floor((bytes.length * 3) / 4)), "byte")}`];
+}
+
 /** Evidence is never a link: it may well point at malware. @param {Evidence[]} evidence */
 export const evidenceList = (evidence) =>
   evidence.length > 0 &&
@@ -102,7 +110,7 @@ export const evidenceList = (evidence) =>
     "ul",
     { class: "evidence", ...withholdable },
     evidence.map((e) =>
-      html("li", {}, e.uri && quoted(e.uri), e.sha256 && ` sha256:${e.sha256}`, e.withheld && withheld()),
+      html("li", {}, e.uri && place(e.uri), e.sha256 && ` sha256:${e.sha256}`, e.withheld && withheld()),
     ),
   );
 

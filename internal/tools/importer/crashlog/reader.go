@@ -53,6 +53,9 @@ func (r *reader) take(number int, raw []byte) {
 	if r.open != nil && r.open.pid != "" {
 		r.open.noteAbort(raw)
 	}
+	if open := r.open; open != nil && open.syntax == sanitizerSyntax && open.site == "" && !open.interrupts && open.overlaps == "" {
+		open.memory.take(raw, r.cache)
+	}
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
 		r.output.add(raw)

@@ -51,6 +51,7 @@ type report struct {
 
 	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
 	stacks []stack
+	memory memoryHistory
 
 	// overlaps is the kind of an earlier report whose summary had not come when this one started.
 	overlaps string
@@ -146,7 +147,8 @@ func (r *report) text() string {
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	for _, s := range r.stacks {
+	for _, s := range slices.Concat(r.stacks, r.memory.stacks) {
+		s.frames = withoutStartUp(s.frames)
 		if s.title != "" {
 			lines = append(lines, s.title)
 		}

@@ -1,0 +1,40 @@
+package crashlog
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestATextSaysWhoFreedTheMemoryAndLeavesOutStartUp(t *testing.T) {
+	whole, err := os.ReadFile("testdata/clang-twice.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	faultOf := func(text string) Fault {
+		log, err := Read(strings.NewReader(text), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return log.Faults[0]
+	}
+	const want = `#2 in main /srv/ci/job-81/png/src/crash.cc:31:13
+located 0 bytes inside of 8-byte region
+freed by thread T0
+#0 in free.part.0 /build/compiler-rt/lib/asan/asan_malloc_linux.cpp:51:3
+#1 in png::twice() /srv/ci/job-81/png/src/crash.cc:14:45
+#2 in main /srv/ci/job-81/png/src/crash.cc:31:13
+previously allocated by thread T0
+#0 in malloc /build/compiler-rt/lib/asan/asan_malloc_linux.cpp:67:3
+#1 in png::twice() /srv/ci/job-81/png/src/crash.cc:14:34
+#2 in main /srv/ci/job-81/png/src/crash.cc:31:13`
+	fault := faultOf(strings.Replace(string(whole), "freed by thread T0 here:", "sesame freed by thread T0 here: sesame\nsesame", 1))
+	if !strings.HasSuffix(fault.Text, want) {
+		t.Errorf("the text is:\n%s", fault.Text)
+	}
+	start, _, _ := strings.Cut(string(whole), "\n\n")
+	if cut := faultOf(start); cut.Name != fault.Name || !slices.Contains(fault.Runs, cut.FirstReport()) {
+		t.Error("the later stacks changed its name or its run")
+	}
+}

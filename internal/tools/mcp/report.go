@@ -1,0 +1,128 @@
+package mcp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/terminal"
+	"tallowreach.example/echomem/internal/tools/importer"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
+)
+
+const reportDescription = `Publish, as your observations, the faults in the log of a run that YOU made: of a sanitizer, libFuzzer, or a Go or Rust program. It takes a SARIF report too.
+Prefer it to observe for a crash: it names each fault as every other agent's import does, so that you meet in one finding. A copy of another agent's log adds nothing to a count. Attach the input, so that others can reproduce it.`
+
+type reportInput struct {
+	File     string     `json:"file" jsonschema:"The path of the log, as the tool wrote it, beneath the working folder."`
+	Project  string     `json:"project,omitempty" jsonschema:"What was run. A log needs it. To confirm a finding, give the first word of its subject."`
+	Attach   []string   `json:"attach,omitempty" jsonschema:"The paths of files of up to 6,000 bytes, such as the crash's input, for others to fetch."`
+	Evidence []evidence `json:"evidence,omitempty" jsonschema:"Further evidence, such as the URI of a larger input."`
+	Method   string     `json:"method,omitempty" jsonschema:"The tool that showed this, such as libfuzzer."`
+	BuiltAt  time.Time  `json:"built_at,omitzero" jsonschema:"The time of the code under test, in RFC 3339, if you know."`
+	Run      string     `json:"run,omitempty" jsonschema:"A name for your run, only if another run may have written the very same bytes."`
+	Root     string     `json:"root,omitempty" jsonschema:"The absolute path of the project's folder where the tool ran."`
+	Own      []string   `json:"own,omitempty" jsonschema:"Folders or packages to take for the program's own code, if your lab's imports name any."`
+	Library  []string   `json:"library,omitempty" jsonschema:"Those to take for a library's."`
+}
+
+// listedItems keeps an answer within its budget, however large the report.
+const listedItems = 8
+
+type reportAnswer struct {
+	Published int                `json:"published"`
+	Refused   int                `json:"refused"`
+	Skipped   map[sarif.Skip]int `json:"skipped,omitempty" jsonschema:"By reason. A withdrawn one was published before, and then retracted or voided."`
+	Claims    []reportedClaim    `json:"claims" jsonschema:"The first 8. Use search for the rest."`
+	Finding   *tally             `json:"finding,omitempty" jsonschema:"That of the first claim."`
+	Lab       *lab               `json:"lab,omitempty"`
+	Untrusted struct {
+		Notes []string `json:"notes,omitempty" jsonschema:"The first warnings and refusals, which may quote the file."`
+	} `json:"untrusted"`
+}
+
+type reportedClaim struct {
+	ID      string             `json:"id"`
+	Status  client.ClaimStatus `json:"status"`
+	Finding string             `json:"finding,omitempty"`
+	Stands  *bool              `json:"stands,omitempty" jsonschema:"Whether it puts you in its finding's count."`
+	Why     string             `json:"why,omitempty" jsonschema:"Why it does not stand."`
+}
+
+func (s *server) importReport(ctx context.Context, in reportInput) (out reportAnswer, err error) {
+	options := importer.Options{Project: in.Project, Run: in.Run, Method: in.Method, BuiltAt: in.BuiltAt, Own: in.Own, Library: in.Library}
+	if in.Root != "" {
+		options.Roots, options.HasFile = []string{in.Root}, importer.FilesBelow(in.Root)
+	}
+	if options.Evidence, err = s.files.attach(requestEvidence(in.Evidence), in.Attach); err != nil {
+		return out, err
+	}
+	file, err := s.files.file(in.File)
+	if err != nil {
+		return out, fmt.Errorf("file: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	source, err := importer.Open(in.File, file, options)
+	if errors.Is(err, importer.ErrLinesTakeNoOptions) || err == nil && source.Format == importer.JSONLines { // whose requests would pass the guard
+		err = errors.New("it is neither a SARIF report nor, as far as its start shows, a crash log; if it is a log, give project")
+	}
+	if err != nil {
+		return out, fmt.Errorf("file: %w", err)
+	}
+	if err = out.publish(ctx, s.node, source); err != nil || len(out.Claims) == 0 {
+		return out, err
+	}
+	// The claims are published whether or not the node can count yet.
+	if e, err := s.node.With(client.RetryFor(0)).ExplainBriefly(ctx, out.Claims[0].Finding, briefLimit); err == nil {
+		out.Lab = new(labOf(e.View))
+		out.Lab.Warnings = s.warnings.of(ctx, s.node)
+		out = fit(brief, func(x extent) reportAnswer {
+			out.Finding = new(tallyOf(e, x))
+			return out
+		})
+	}
+	return out, nil
+}
+
+func (a *reportAnswer) publish(ctx context.Context, node *client.Client, source *importer.Source) error {
+	a.Claims = []reportedClaim{}
+	im := importer.Import{
+		OnClaim: func(r importer.Receipt) {
+			a.Claims = first(append(a.Claims, reportedClaim{r.ID, r.Status, r.Finding, r.Stands, r.Why}), listedItems)
+		},
+		OnRefusal:  func(r importer.Refusal) { a.note(r.Where + ": " + r.Cause) },
+		OnProgress: func(int) {}, OnWait: func(string) {}, OnEnd: func() {},
+	}
+	if err := im.Publish(ctx, node, source); err != nil {
+		return err
+	}
+	for _, warning := range source.Warnings {
+		a.note(warning)
+	}
+	a.Published, a.Refused, a.Skipped = im.Summary.Published, im.Summary.Refused, im.Summary.SkippedAs
+	if a.Published == 0 && a.Refused > 0 {
+		return fmt.Errorf("nothing was published: %s", a.Untrusted.Notes[0])
+	}
+	return nil
+}
+
+func (a *reportAnswer) note(text string) {
+	const notes, length = 4, 250
+	a.Untrusted.Notes = first(append(a.Untrusted.Notes, terminal.Cut(text, length)), notes)
+}
+
+func (a reportAnswer) headline() string {
+	text := fmt.Sprintf("Published %s; refused %d.", terminal.Plural(a.Published, "claim"), a.Refused)
+	if len(a.Skipped) > 0 {
+		text += " Some were left out: see skipped."
+	}
+	if len(a.Claims) > 0 && a.Claims[0].Why != "" {
+		text += " The first does not stand: " + a.Claims[0].Why + "."
+	}
+	if a.Finding == nil {
+		return text
+	}
+	return a.Finding.headline() + "\n" + text + a.Lab.warning()
+}
