@@ -25,7 +25,7 @@ mkdir -p "$out"
 archives=()
 for architecture in "${architectures[@]}"; do
 	name=echomem-$version-linux-$architecture
-	mkdir -p "$stage/$name"/{claim/testdata,deploy,python/{echomem,examples}}
+	mkdir -p "$stage/$name"/{claim/testdata,deploy,examples/typescript,python/{echomem,examples}}
 	CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go -C "$source" build -trimpath -buildvcs=false \
 		-ldflags "-s -w -X tallowreach.example/echomem/internal/release.stamped=$version" -o "$stage/$name/echomem" ./cmd/echomem
 	cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs} "$stage/$name/"
@@ -34,6 +34,7 @@ for architecture in "${architectures[@]}"; do
 	cp "$source"/python/pyproject.toml "$stage/$name/python/"
 	cp "$source"/python/echomem/{*.py,py.typed} "$stage/$name/python/echomem/"
 	cp "$source"/python/examples/*.py "$stage/$name/python/examples/"
+	cp "$source"/examples/typescript/{agent.ts,*.json} "$stage/$name/examples/typescript/"
 	tar -C "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX --mtime=2027-01-01T00:00Z -cf - "$name" |
 		gzip -n >"$out/$name.tar.gz"
 	archives+=("$name.tar.gz")
