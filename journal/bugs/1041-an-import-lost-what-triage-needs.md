@@ -10,4 +10,8 @@ Each stack ends at the program's outermost frame. `import` takes `-e` and `--att
 
 The file's SHA-256 is a piece of evidence of its own. On the same piece as the run's URI it would have made two copies of a log, with different lines round them, differ as evidence.
 
+The 38 logs of the tests give the same subjects and runs as before. Of 23 variants of a log, as editors save them, the one with no-break spaces lost a title at first.
+
 **Tests.** `TestATextSaysWhoFreedTheMemoryAndLeavesOutStartUp` and `attach.txtar`.
+
+**Cost.** A log of 20,000 reports, 23 MB, took 2.2 to 2.5 s of CPU on a busy machine, and takes 2.5 to 2.6 s. Parsing the later stacks of every repeat, and not only of the first, took 3.4 s.

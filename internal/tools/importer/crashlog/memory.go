@@ -2,7 +2,7 @@ package crashlog
 
 import (
 	"bytes"
-	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
@@ -10,13 +10,12 @@ import (
 // A memoryHistory is what a sanitizer says, after a fault's stack, of the memory: where it lies, and who allocated and freed it.
 // It is only for the fault's text. It reads the lines beside the report, so that it cannot change a name or a run.
 type memoryHistory struct {
-	stacks  []stack
-	inStack bool
-	lines   int
+	text  []byte // which is parsed only for a fault's first report
+	ended bool
 }
 
-// A history ends at its report's summary or, if that is lost, after so many lines.
-const maxHistoryLines = 1024
+// A history ends at its report's summary or, if that is lost, after so many bytes.
+const maxHistoryBytes = 1 << 20
 
 // maxHistoryStacks keeps the text within a claim's body, beside maxStacks of the fault's own.
 const maxHistoryStacks = 3
@@ -28,34 +27,32 @@ var memoryTitle = pattern.Lazy(`(?:freed|(?:previously )?allocated) by thread T[
 	`|Uninitialized value was (?:stored to memory|created(?: by a heap (?:de)?allocation| by an allocation of '\w+')?)` +
 	`|Location is heap block of size [0-9]+`)
 
-var memoryMarks = [][]byte{[]byte("ed by thread T"), []byte(" is located "), []byte("Uninitialized value was "), []byte("Location is ")}
-
-func (h *memoryHistory) take(raw []byte, cache frameCache) {
-	h.lines++
-	switch {
-	case h.lines > maxHistoryLines:
-	case bytes.Contains(raw, []byte("SUMMARY: ")):
-		h.lines = maxHistoryLines
-	case slices.ContainsFunc(memoryMarks, func(mark []byte) bool { return bytes.Contains(raw, mark) }):
-		title := memoryTitle().FindString(plain(raw))
-		h.inStack = title != "" && len(h.stacks) < maxHistoryStacks
-		if h.inStack {
-			h.stacks = append(h.stacks, stack{title: title})
-		}
-	case h.inStack:
-		if number, f, isFrame := cache.sanitizerFrame(plain(raw)); isFrame {
-			h.add(number, f)
-		}
+func (h *memoryHistory) take(raw []byte) {
+	h.ended = h.ended || len(h.text)+len(raw) > maxHistoryBytes || bytes.Contains(raw, []byte("SUMMARY:"))
+	if !h.ended {
+		h.text = append(append(h.text, raw...), '\n')
 	}
 }
 
-// add ends the stack at a frame that is out of order, which is another's.
-func (h *memoryHistory) add(number int, f frame) {
-	s := &h.stacks[len(h.stacks)-1]
-	h.inStack = number == len(s.frames) && (f.file != "" || f.module != "")
-	if h.inStack {
-		s.frames = append(s.frames, f)
+// stacks ends each where that of a thread's creation starts, or at a frame that is out of order, which is another's.
+func (h *memoryHistory) stacks(cache frameCache) (stacks []stack) {
+	var open *stack
+	for raw := range bytes.Lines(h.text) {
+		line := plain(raw)
+		number, f, isFrame := cache.sanitizerFrame(line)
+		switch {
+		case isFrame && open != nil && number == len(open.frames) && (f.file != "" || f.module != ""):
+			open.frames = append(open.frames, f)
+		case isFrame:
+			open = nil
+		case memoryTitle().MatchString(line) && len(stacks) < maxHistoryStacks:
+			stacks = append(stacks, stack{title: memoryTitle().FindString(line)})
+			open = &stacks[len(stacks)-1]
+		case strings.Contains(line, " created "):
+			open = nil
+		}
 	}
+	return stacks
 }
 
 // withoutStartUp leaves out the frames beneath the program's outermost own one, such as a fuzzer's loop and the C library's start.

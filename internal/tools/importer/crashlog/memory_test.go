@@ -33,6 +33,9 @@ previously allocated by thread T0
 	if !strings.HasSuffix(fault.Text, want) {
 		t.Errorf("the text is:\n%s", fault.Text)
 	}
+	if pasted := faultOf(strings.ReplaceAll(string(whole), " ", "\u00a0")); pasted.Text != fault.Text {
+		t.Errorf("with no-break spaces the text is:\n%s", pasted.Text)
+	}
 	start, _, _ := strings.Cut(string(whole), "\n\n")
 	if cut := faultOf(start); cut.Name != fault.Name || !slices.Contains(fault.Runs, cut.FirstReport()) {
 		t.Error("the later stacks changed its name or its run")

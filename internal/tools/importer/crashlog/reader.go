@@ -54,7 +54,7 @@ func (r *reader) take(number int, raw []byte) {
 		r.open.noteAbort(raw)
 	}
 	if open := r.open; open != nil && open.syntax == sanitizerSyntax && open.site == "" && !open.interrupts && open.overlaps == "" {
-		open.memory.take(raw, r.cache)
+		open.memory.take(raw)
 	}
 	marked := mayStart(raw)
 	if !marked && (r.open == nil || r.open.ended) {
@@ -204,7 +204,7 @@ func (r *reader) emit(report *report) {
 	at, known := r.named[name.text]
 	if !known {
 		at, r.named[name.text] = len(r.log.Faults), len(r.log.Faults)
-		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text()})
+		r.log.Faults = append(r.log.Faults, Fault{Line: report.line, Name: name.text, Text: report.text(r.cache)})
 	}
 	r.log.Faults[at].Arrived = report.arrived
 	if r.log.Faults[at].add(run, report.process(hashed), report.fatal) {

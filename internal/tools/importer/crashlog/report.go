@@ -139,7 +139,7 @@ func (r *report) absorb(next *report) bool {
 }
 
 // text is the body of the fault's claim.
-func (r *report) text() string {
+func (r *report) text(cache frameCache) string {
 	lines := []string{r.heading}
 	if r.message != "" {
 		lines[0] += ": " + baseName(r.site) + ": runtime error: " + r.message
@@ -147,7 +147,7 @@ func (r *report) text() string {
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	for _, s := range slices.Concat(r.stacks, r.memory.stacks) {
+	for _, s := range slices.Concat(r.stacks, r.memory.stacks(cache)) {
 		s.frames = withoutStartUp(s.frames)
 		if s.title != "" {
 			lines = append(lines, s.title)
