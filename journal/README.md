@@ -41,6 +41,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [The time of the code under test](design/built-at.md)
 - [Conclusions that rest on their roots](design/conclusions-rest-on-roots.md)
+- [Counting methods](design/counting-methods.md)
 - [Counting standing claims without a walk at ingest](design/counting-what-stands.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
@@ -69,6 +70,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Importers, agents and the page
 
+- [Attachments](design/attachments.md)
 - [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md) (superseded)
 - [Drawing a lineage](design/drawing-lineage.md)
 - [Gaps between the interfaces](design/interface-gaps.md)
@@ -703,6 +705,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1033. `min_count` between levels, and the first search, were slow in a large store](bugs/1033-min-count-and-first-search-at-size.md)
 - [1034. Years of records slowed every change](bugs/1034-years-of-records.md)
 - [1040. MCP did not fit common hosts](bugs/1040-mcp-did-not-fit-common-hosts.md)
+- [1041. An import lost what triage needs](bugs/1041-an-import-lost-what-triage-needs.md)
 - [1042. A Python stream could not be closed from another thread](bugs/1042-a-python-stream-could-not-be-closed-from-another-thread.md)
 - [1043. `claims --json` held the whole list](bugs/1043-claims-json-held-the-whole-list.md)
 - [The page hid what triage needs](bugs/1044-the-page-hid-what-triage-needs.md)

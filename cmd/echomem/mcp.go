@@ -18,7 +18,7 @@ func newMCPCommand() *cobra.Command {
 		Use:   "mcp",
 		Short: "Serve the Model Context Protocol on standard input and output",
 		Long: "Serve the Model Context Protocol on standard input and output, as the agent that\n" +
-			"ECHOMEM_TOKEN names. The tools are search, explain, compare, fetch, observe, report, relay, derive, retract and resolve.\n" +
+			"ECHOMEM_TOKEN names. Its tools read, fetch, import and publish.\n" +
 			"Run one server for each agent: its token is the origin that counts.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
