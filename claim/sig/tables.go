@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -41,6 +42,7 @@ type table struct {
 type Tables struct {
 	size          *comb.Size
 	entries, keys []byte
+	holders       []*Verifier
 }
 
 // UsesTables reports whether Tables are of any use on this processor.
@@ -78,7 +80,7 @@ func WriteTables(w io.Writer, verifiers []*Verifier, budget int) error {
 }
 
 // OpenTables checks an image against damage, but not against whoever wrote it, who could make any signature pass.
-// The image must stay as it is for as long as the result is reachable.
+// The image must stay as it is until Withdraw has returned.
 func OpenTables(image []byte) (*Tables, error) {
 	if len(image) < footerBytes {
 		return nil, ErrDamagedTables
@@ -91,7 +93,7 @@ func OpenTables(image []byte) (*Tables, error) {
 		return nil, ErrDamagedTables
 	}
 	keysAt := len(body) / (tableBytes + keyBytes) * tableBytes
-	return &Tables{comb.Sizes[size], body[:keysAt], body[keysAt:]}, nil
+	return &Tables{comb.Sizes[size], body[:keysAt], body[keysAt:], nil}, nil
 }
 
 // NewTables makes in this process's own memory what WriteTables would write.
@@ -103,17 +105,32 @@ func NewTables(verifiers []*Verifier, budget int) *Tables {
 	return tables
 }
 
-// Give gives each verifier its key's table. One whose key is not here lets go of any other Tables.
+// Give gives each verifier its key's table, if that is here. Only one goroutine may call it and Withdraw.
 func (t *Tables) Give(verifiers []*Verifier) {
-	tables := make([]table, len(t.keys)/keyBytes)
-	byKey := make(map[PublicKey]*table, len(tables))
-	for i := range tables {
-		tables[i] = table{t.size, t.entries[i*t.size.Bytes():][:t.size.Bytes()], t}
-		byKey[PublicKey(t.keys[i*keyBytes:])] = &tables[i]
+	places := make(map[PublicKey]int, len(t.keys)/keyBytes)
+	for i := range len(t.keys) / keyBytes {
+		places[PublicKey(t.keys[i*keyBytes:])] = i * t.size.Bytes()
 	}
 	for _, v := range verifiers {
-		if given, had := byKey[v.key], v.table.Load(); given != nil || had != nil && had.owner != nil {
-			v.table.Store(given)
+		at, found := places[v.key]
+		if had := v.table.Load(); found && (had == nil || had.owner != t) {
+			v.table.Store(&table{t.size, t.entries[at:][:t.size.Bytes()], t})
+			t.holders = append(t.holders, v)
 		}
 	}
+}
+
+// inUse is held for reading while a batch has tables in hand.
+var inUse sync.RWMutex
+
+// Withdraw takes the tables from the verifiers that still have them, and waits for any batch that is reading them.
+func (t *Tables) Withdraw() {
+	inUse.Lock()
+	defer inUse.Unlock()
+	for _, v := range t.holders {
+		if had := v.table.Load(); had != nil && had.owner == t {
+			v.table.CompareAndSwap(had, nil)
+		}
+	}
+	t.holders = nil
 }

@@ -51,11 +51,13 @@ func TestKeysGetTheLargestTablesThatFit(t *testing.T) {
 	}
 }
 
-func TestAKeyThatNewTablesLackLetsGoOfTheOld(t *testing.T) {
+func TestWithdrawingOldTablesLeavesTheNew(t *testing.T) {
 	verifiers := honestVerifiers(t, 2)
-	NewTables(verifiers, TablesBudget).Give(verifiers)
+	old := NewTables(verifiers, TablesBudget)
+	old.Give(verifiers)
 	newer := NewTables(verifiers[1:], TablesBudget)
 	newer.Give(verifiers)
+	old.Withdraw()
 	if verifiers[0].table.Load() != nil || verifiers[1].table.Load().owner != newer {
 		t.Error("a key still has the old tables")
 	}

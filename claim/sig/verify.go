@@ -71,7 +71,7 @@ type Batch struct {
 
 	checks    []comb.Signature
 	verifiers []*Verifier
-	tables    []*table         // of each check. They keep their memory mapped.
+	tables    []*table         // of each check
 	sized     []comb.Signature // the checks whose tables have one size
 	workspace *comb.Workspace
 	valid     []bool
@@ -104,11 +104,7 @@ func (b *Batch) Verify() []bool {
 	if b.workspace == nil {
 		b.workspace = new(comb.Workspace)
 	}
-	b.findTables()
-	for _, size := range comb.Sizes {
-		b.check(size)
-	}
-	clear(b.tables)
+	b.checkByTables()
 	b.valid = b.valid[:0]
 	for i := range b.checks {
 		check := &b.checks[i]
@@ -116,6 +112,16 @@ func (b *Batch) Verify() []bool {
 	}
 	b.checks, b.verifiers = b.checks[:0], b.verifiers[:0]
 	return b.valid
+}
+
+func (b *Batch) checkByTables() {
+	inUse.RLock()
+	defer inUse.RUnlock()
+	b.findTables()
+	for _, size := range comb.Sizes {
+		b.check(size)
+	}
+	clear(b.tables)
 }
 
 // findTables gives each check its key's table, and builds those that are lacking.

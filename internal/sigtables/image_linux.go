@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 
 	"golang.org/x/sys/unix"
 
@@ -14,10 +13,11 @@ import (
 
 const seals = unix.F_SEAL_WRITE | unix.F_SEAL_SHRINK | unix.F_SEAL_GROW
 
-// image is a sealed file, and the tables in a read-only map of it. The map lasts as long as anything refers to the tables.
+// image is a sealed file, and the tables in a read-only map of it.
 type image struct {
 	file   *os.File
 	info   os.FileInfo
+	mapped []byte
 	tables *sig.Tables
 }
 
@@ -57,8 +57,7 @@ func openImage(file *os.File) (*image, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Munmap(mapped))
 	}
-	runtime.AddCleanup(tables, func(mapped []byte) { _ = unix.Munmap(mapped) }, mapped)
-	return &image{file, info, tables}, nil
+	return &image{file, info, mapped, tables}, nil
 }
 
 func (i *image) isIn(file *os.File) bool {
@@ -68,6 +67,8 @@ func (i *image) isIn(file *os.File) bool {
 
 func (i *image) close() {
 	if i != nil {
-		_ = i.file.Close() // nothing is written to it
+		i.tables.Withdraw()
+		_ = unix.Munmap(i.mapped) // fails only on what is no map
+		_ = i.file.Close()        // nothing is written to it
 	}
 }

@@ -141,5 +141,5 @@ func (s *sharer) close() {
 		_ = s.listener.Close()
 	}
 	s.serving.Wait()
-	s.image.Load().close()
+	s.image.Swap(nil).close()
 }

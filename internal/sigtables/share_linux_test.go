@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,6 +64,12 @@ func (h *host) refresh(nodes ...*sharer) *image {
 	return nodes[len(nodes)-1].image.Load()
 }
 
+func (h *host) isMapped(i *image) bool {
+	maps, err := os.ReadFile("/proc/self/maps")
+	h.must(err)
+	return regexp.MustCompile(fmt.Sprintf(` %d +/memfd:`, i.info.Sys().(*syscall.Stat_t).Ino)).Match(maps)
+}
+
 func (h *host) checkVerdicts(s *sharer) {
 	h.t.Helper()
 	var batch sig.Batch
@@ -89,6 +98,9 @@ func TestNodesShareOneFileAsKeysAndMakersChange(t *testing.T) {
 	learn(h.AddAgent("second", "other").Record())
 	if h.refresh(nodes...).info.Size() <= first.info.Size() {
 		t.Error("a new agent has no table")
+	}
+	if h.isMapped(first) || !h.isMapped(nodes[0].image.Load()) {
+		t.Error("the old tables still take memory, or the new are not mapped")
 	}
 	nodes[0].close()
 	learn(h.Retire("other"))
