@@ -35,6 +35,9 @@ type rankKey struct {
 	// met. Once it is over, Surveyed is pause for as long as Count is listed from all of its band.
 	Surveyed uint64
 	Low, Top int64
+	// A joined ranking first goes over the linked findings below Unranked, so that no band above JoinedTop has to.
+	Unranked  uint64
+	JoinedTop int64
 }
 
 // byCount returns a page of the matches, highest count first.
@@ -49,6 +52,9 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 	if err == nil {
 		err = r.start(from)
 	}
+	if err == nil && r.Joined && narrow == nil {
+		err = r.rankLinked()
+	}
 	for err == nil && !r.ended && int(r.at.Count) >= r.MinCount && r.at.Count >= 0 {
 		low, candidates := 0, narrow
 		if narrow == nil {
@@ -62,7 +68,7 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 func (r *ranking) start(from []byte) error {
 	if len(from) == 0 {
 		r.records, _ = r.RecordsMark(r.Census.Heeded())
-		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp}
+		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp, Unranked: r.Head.Claims}
 		r.goTo(r.Census.Len())
 		return nil
 	}
@@ -73,6 +79,26 @@ func (r *ranking) start(from []byte) error {
 	}
 	r.records, r.at.Count = records, min(r.at.Count, int64(r.Census.Len()))
 	return nil
+}
+
+// rankLinked goes on with finding JoinedTop.
+func (r *ranking) rankLinked() (err error) {
+	if r.at.Unranked == 0 || !r.Index.AnyBackedLink() {
+		return nil
+	}
+	listErr := r.LinkedFindings()(r.at.Unranked-1, func(finding uint64) bool {
+		if !r.offer(pause) {
+			return false
+		}
+		var count int
+		count, err = r.rank(finding)
+		r.at.Unranked, r.at.JoinedTop = finding, max(r.at.JoinedTop, int64(count))
+		return err == nil
+	})
+	if !r.ended {
+		r.at.Unranked = 0
+	}
+	return cmp.Or(err, listErr)
 }
 
 // goTo passes over the counts above one.
@@ -110,7 +136,11 @@ func (r *ranking) band(high int) (low int, candidates tally.Falling) {
 	if low < 2 && r.search.Wanted() {
 		return low, r.searched(&r.search)
 	}
-	return low, r.OrLinked(r.Threshold, r.reaching(max(low, r.Witnesses()), r.MinCited))
+	candidates = r.reaching(max(low, r.Witnesses()), r.MinCited)
+	if int64(low) > r.at.JoinedTop {
+		return low, candidates
+	}
+	return low, r.OrLinked(r.Threshold, candidates)
 }
 
 // listBand lists some of the counts from the present one down to another, and moves on past those.

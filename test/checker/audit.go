@@ -37,6 +37,9 @@ func (k *checker) judgeAudit() {
 		if n := f.listedOpen.Load(); k.listsOpen && n != int32(min(1, k.final().openCountOf(f).most/history.Threshold)) {
 			k.fail(Counts, nil, "finding %v has open count %v, and is %d times in the list of open ones", f.statement, k.final().openCountOf(f), n)
 		}
+		if n := f.listedJoined.Load(); k.listsJoined && n != int32(min(1, k.joinedAtTheEnd(k.final(), f).most/history.Threshold)) {
+			k.fail(Counts, nil, "finding %v leads a joined count of %v, and is %d times in the joined list", f.statement, k.joinedAtTheEnd(k.final(), f), n)
+		}
 		if horizon > 0 {
 			k.judgeKept(f)
 		}

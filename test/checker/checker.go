@@ -98,7 +98,7 @@ func (k *checker) judge(e *history.Event) {
 		k.noteEmpty(e)
 		k.learnWatch(e)
 	case history.Subject, history.Finding, history.Roots, history.Compare, history.Sample,
-		history.AllClaims, history.AllFindings, history.AllOpen, history.AllPending, history.AllBlocks:
+		history.AllClaims, history.AllFindings, history.AllOpen, history.AllJoined, history.AllPending, history.AllBlocks:
 		if !v.subjectMayHaveGone() && k.judgeCode(v, http.StatusOK) {
 			k.judgeAnswer(v)
 		}
@@ -122,7 +122,7 @@ func (k *checker) judgeAnswer(v view) {
 	switch v.Op {
 	case history.Subject:
 		k.judgeSubject(v)
-	case history.Finding, history.AllFindings, history.AllOpen:
+	case history.Finding, history.AllFindings, history.AllOpen, history.AllJoined:
 		for _, shown := range v.Findings {
 			k.judgeFinding(v, shown)
 		}

@@ -13,8 +13,8 @@ import (
 func (k *checker) judgeSubject(v view) {
 	shown := map[statement]bool{}
 	for _, f := range v.Findings {
-		s := statementOf(f.Subject, f.Verdict, f.Body)
-		if shown[s] || f.Subject != v.Subject {
+		s := statementOf(f.Subject, f.SameAs, f.Verdict, f.Body)
+		if shown[s] || f.Subject != v.Subject || f.SameAs != "" {
 			k.fail(Interface, v.Event, "the list for %q has %v twice or wrongly", v.Subject, s)
 		}
 		shown[s] = true
@@ -29,7 +29,7 @@ func (k *checker) judgeSubject(v view) {
 }
 
 func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
-	f := k.findings[statementOf(shown.Subject, shown.Verdict, shown.Body)]
+	f := k.findings[statementOf(shown.Subject, shown.SameAs, shown.Verdict, shown.Body)]
 	if f == nil {
 		if !k.Others {
 			k.fail(Counts, v.Event, "shows a finding that nobody stated: %s", asJSON(shown))
@@ -41,6 +41,7 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 	k.judgeNumber(v, f, "cited", shown.Cited, view.cited)
 	k.judgeNumber(v, f, "claims", shown.Claims, view.claimsIn)
 	k.judgeOpen(v, f, shown)
+	k.judgeJoined(v, f, shown)
 	k.judgeEqual(v, f, shown)
 	v.notePinned(f, shown.Count)
 	standing := v.standing(f).may
@@ -52,6 +53,8 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 		k.judgeWitnesses(v, shown.Witnesses, shown.Count, standing)
 	case history.AllFindings:
 		f.listed.Add(1)
+	case history.AllJoined:
+		f.listedJoined.Add(1)
 	case history.AllOpen:
 		f.listedOpen.Add(1)
 	}

@@ -81,23 +81,35 @@ func (a ack) stored() bool   { return a.status == httpapi.Stored }
 func (a ack) local() bool    { return a.status == httpapi.Local }
 
 // statement is what makes two claims one finding.
-type statement struct{ subject, verdict, body string }
+type statement struct{ subject, sameAs, verdict, body string }
 
-func statementOf(subject, verdict, body string) statement {
+func (s statement) String() string {
+	if s.sameAs != "" {
+		return fmt.Sprintf("{%s same as %s}", s.subject, s.sameAs)
+	}
+	return fmt.Sprintf("{%s %s %s}", s.subject, s.verdict, s.body)
+}
+
+func statementOf(subject, sameAs, verdict, body string) statement {
+	if sameAs != "" {
+		return statement{subject: min(subject, sameAs), sameAs: max(subject, sameAs)}
+	}
 	if verdict != "" {
 		body = ""
 	}
-	return statement{subject, verdict, body}
+	return statement{subject, "", verdict, body}
 }
 
 type finding struct {
 	statement
-	claims     []*claim               // in the order of their ids
-	id         atomic.Pointer[string] // the first id that any node gave it
-	pinned     bool                   // a policy of retention has to keep it
-	pinnedOn   atomic.Pointer[string] // a node that held enough of it for that, and kept its disk
-	listedOpen atomic.Int32           // times in its list of the open ones
-	listed     atomic.Int32           // times in the audit's list of all findings
+	claims       []*claim               // in the order of their ids
+	id           atomic.Pointer[string] // the first id that any node gave it
+	pinned       bool                   // a policy of retention has to keep it
+	pinnedOn     atomic.Pointer[string] // a node that held enough of it for that, and kept its disk
+	listedOpen   atomic.Int32           // times in its list of the open ones
+	listedJoined atomic.Int32           // and in its joined list
+	ends         []*finding             // of a link: the findings of both its subjects
+	listed       atomic.Int32           // times in the audit's list of all findings
 }
 
 // model is the truth as far as the clients can know it. It is built from the
@@ -108,7 +120,8 @@ type model struct {
 	byID        map[string]*claim
 	byShortID   map[string]*claim
 	findings    map[statement]*finding
-	bySubject   map[string][]*finding
+	bySubject   map[string][]*finding // but for links
+	links       map[string][]*finding // by each of their subjects
 
 	levels      []*history.Event
 	replies     map[nodeAt]*history.Event   // see everywhere.go
@@ -130,6 +143,7 @@ type model struct {
 	putBack     []*history.Event
 	began       *history.Event
 	listsOpen   bool // the audit has a list of open findings
+	listsJoined bool // and a joined one
 	agreement   *history.Event
 	attempt     int                      // the last of the audit
 	pages       map[int][]page           // by attempt
@@ -144,6 +158,7 @@ func newModel() *model {
 		byShortID:   map[string]*claim{},
 		findings:    map[statement]*finding{},
 		bySubject:   map[string][]*finding{},
+		links:       map[string][]*finding{},
 		replies:     map[nodeAt]*history.Event{},
 		diskLost:    map[string][]*history.Event{},
 		drained:     map[string][]*history.Event{},
@@ -182,6 +197,8 @@ func (m *model) learn(e *history.Event) {
 		m.began = e
 	case history.AllOpen:
 		m.listsOpen = true
+	case history.AllJoined:
+		m.listsJoined = true
 	case history.Level:
 		m.levels = append(m.levels, e)
 	case history.PutBack:
@@ -292,6 +309,11 @@ func (m *model) link(clockError time.Duration) {
 			m.file(c)
 		}
 	}
+	for subject, links := range m.links {
+		for _, link := range links {
+			link.ends = append(link.ends, m.bySubject[subject]...)
+		}
+	}
 	m.learnExpiry(history.Time(clockError.Microseconds()))
 	vouches := m.learnVouches(clockError)
 	for _, c := range m.claims {
@@ -309,14 +331,22 @@ func (m *model) file(c *claim) {
 	if !c.states() {
 		c.finding = c.parents[0].finding
 	} else {
-		s := statementOf(c.request.Subject, c.request.Verdict, c.request.Body)
+		s := statementOf(c.request.Subject, c.request.SameAs, c.request.Verdict, c.request.Body)
 		if m.findings[s] == nil {
 			m.findings[s] = &finding{statement: s}
-			m.bySubject[s.subject] = append(m.bySubject[s.subject], m.findings[s])
+			m.fileFinding(m.findings[s])
 		}
 		c.finding = m.findings[s]
 	}
 	c.finding.claims = append(c.finding.claims, c)
+}
+
+func (m *model) fileFinding(f *finding) {
+	if f.isLink() {
+		m.links[f.subject], m.links[f.sameAs] = append(m.links[f.subject], f), append(m.links[f.sameAs], f)
+	} else {
+		m.bySubject[f.subject] = append(m.bySubject[f.subject], f)
+	}
 }
 
 // firstLevel returns the end of the first round in which all nodes gave the

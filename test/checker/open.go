@@ -14,6 +14,14 @@ import (
 // unresolved is the time of no resolve. It is what parseTime gives for none, and before any claim.
 const unresolved = history.Time(-1)
 
+// tested returns the time by which an observation is late: that of its code, or else its own.
+func (c *claim) tested() history.Time {
+	if c.request.BuiltAt != "" {
+		return parseTime(c.request.BuiltAt)
+	}
+	return c.at
+}
+
 // resolves reports whether c is a resolve with a parent that it may have.
 func (c *claim) resolves() bool {
 	return c.request.Kind == httpapi.Resolve && !c.unfounded && c.parents[0].states()
@@ -36,8 +44,8 @@ func firstReports(claims []*claim, valid func(*claim) bool, tied ties) map[strin
 	for _, c := range claims {
 		for _, root := range where(c.roots, valid) {
 			for _, name := range tied.used(root) {
-				if at, met := first[name]; !met || root.at < at {
-					first[name] = root.at
+				if at, met := first[name]; !met || root.tested() < at {
+					first[name] = root.tested()
 				}
 			}
 		}
@@ -53,7 +61,7 @@ func laterThan(resolved history.Time, claims []*claim, valid func(*claim) bool, 
 				at, met := first[name]
 				return !met || at > resolved
 			}
-			return valid(root) && root.at > resolved && (isNew(root.request.Run) || root.request.Report != "" && isNew(root.request.Report))
+			return valid(root) && root.tested() > resolved && (isNew(root.request.Run) || root.request.Report != "" && isNew(root.request.Report))
 		})
 	})
 }

@@ -94,7 +94,7 @@ func resolve(c *claim) httpapi.Claim {
 		ID: c.id, Kind: c.request.Kind, Agent: c.agent, At: c.at.String(), Parents: distinct(c.request.Parents),
 		Source: source.id, AssertedBy: source.agent, ObservedAt: source.at.String(), DerivedFrom: distinct(said.Parents),
 		Subject: said.Subject, Verdict: said.Verdict, Body: said.Body, Confidence: said.Confidence, Run: said.Run, About: distinct(said.About),
-		Report: digestOf(said.Report), Key: digestOf(said.Key),
+		Report: digestOf(said.Report), Key: digestOf(said.Key), SameAs: said.SameAs, BuiltAt: said.BuiltAt,
 	}
 	var dropped []string
 	for _, relay := range slices.Backward(relays) {

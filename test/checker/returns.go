@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// The claims that can need a claim are those above it, those of its finding, and the same for each of them. A node
+// The claims that can need a claim are those above it, those of its finding or its link's subjects, and the same for each of them. A node
 // that has collected it may take it again if one of those has reached the node since, or a record of the authority's
 // bears on one. It may also take it from a peer that keeps it for lack of one which would release it.
 
@@ -65,6 +65,9 @@ func (r repeat) neededBy(passes func(*claim) bool) bool {
 		next := c.children
 		if f := c.finding; f != nil && !findings[f] {
 			findings[f], next = true, slices.Concat(next, f.claims)
+			for _, end := range f.ends {
+				next = append(next, end.claims...)
+			}
 		}
 		for _, c := range next {
 			if !visited[c] && c.sent <= r.seen && (len(c.acks) > 0 || c.unknown) {
@@ -118,5 +121,5 @@ func (c *claim) mayBeLone(by history.Time) bool {
 
 // mayComeBack reports whether any claim can ever need c, or a void keep it.
 func (c *claim) mayComeBack() bool {
-	return len(c.children) > 0 || len(c.finding.claims) > 1 || c.request.Key != "" && len(c.voids) > 0
+	return len(c.children) > 0 || len(c.finding.claims) > 1 || len(c.finding.ends) > 0 || c.request.Key != "" && len(c.voids) > 0
 }

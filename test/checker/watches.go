@@ -30,6 +30,10 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 		number = view.openCountOf
 		mayLower = func(v view, c *claim) bool { return v.mayHaveFallen(c) || c.resolves() && v.mayHold(c) }
 	}
+	atTheEnd, joins := number, stretches[0].Feed.Joined
+	if joins {
+		number, atTheEnd = joined(number), k.joinedAtTheEnd
+	}
 	expires := func(v view, c *claim) bool { return threshold < k.keepCount && v.mayHaveExpired(c) } // or the policy would keep it
 	for _, e := range stretches {
 		drained = drained || e.Feed.Drained
@@ -40,10 +44,11 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 			}
 			// The event tells of some moment before it was seen.
 			f, v := known.(*finding), view{model: k.model, Event: &history.Event{Op: e.Op, Node: e.Node, End: item.Seen}}
+			mayRegroup := joins && item.Fell && len(k.members(f, v.mayJoin)) > 1
 			switch {
-			case item.Fell != up[f] || item.Fell != (item.Count < threshold):
+			case f.isLink() || item.Fell != up[f] || item.Fell != (item.Count < threshold) && !mayRegroup:
 				k.fail(Falls, e, "at %v, count %d and fell %v for %v, which it last reported as standing: %v", item.Seen, item.Count, item.Fell, f.statement, up[f])
-			case item.Fell && !slices.ContainsFunc(f.claims, func(c *claim) bool { return mayLower(v, c) || expires(v, c) }):
+			case item.Fell && !mayRegroup && !slices.ContainsFunc(f.claims, func(c *claim) bool { return mayLower(v, c) || expires(v, c) }):
 				k.fail(Falls, e, "at %v, a fall of %v, which nothing can have lowered", item.Seen, f.statement)
 			case item.Count > number(v, f).most:
 				k.fail(Counts, e, "at %v, count %d for %v, and a walk gives %v", item.Seen, item.Count, f.statement, number(v, f))
@@ -59,7 +64,7 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 		return
 	}
 	for _, f := range k.findings {
-		if count := number(k.final(), f); up[f] && count.most < threshold || !up[f] && count.least >= threshold {
+		if count := atTheEnd(k.final(), f); up[f] && count.most < threshold || !up[f] && !f.isLink() && count.least >= threshold {
 			k.fail(Falls, nil, "%v ends with count %v, and the watch on %s last reported it as standing: %v", f.statement, count, stretches[0].Node, up[f])
 		}
 	}

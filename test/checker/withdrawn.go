@@ -74,7 +74,7 @@ func (k *checker) judgeRepeated(v view) {
 		return
 	}
 	said := c.request
-	if c.agent != v.Agent || statementOf(said.Subject, said.Verdict, said.Body) != statementOf(asked.Subject, asked.Verdict, asked.Body) ||
+	if c.agent != v.Agent || statementOf(said.Subject, said.SameAs, said.Verdict, said.Body) != statementOf(asked.Subject, asked.SameAs, asked.Verdict, asked.Body) ||
 		!slices.Contains([]string{said.Key, said.Run, said.Report}, asked.Key) || !v.mayBeVoided(c) && !v.mayBeRetracted(c) {
 		k.fail(Survives, v.Event, "answered %s with %s, which is no withdrawn claim of that key", asJSON(asked), c.id)
 	}

@@ -50,6 +50,7 @@ const (
 	AllClaims   Op = "all-claims"   // Claims
 	AllFindings Op = "all-findings" // Findings
 	AllOpen     Op = "all-open"     // Findings: those whose open count is at least Threshold
+	AllJoined   Op = "all-joined"   // Findings: one for each group whose joined count is at least Threshold
 	AllPending  Op = "all-pending"  // Claims
 	AllBlocks   Op = "all-blocks"   // Blocks
 )

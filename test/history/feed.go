@@ -15,6 +15,8 @@ type Feed struct {
 	MinCount int `json:"min_count,omitempty"`
 	// Open says that a watch goes by the open count, which is then what its items have.
 	Open bool `json:"open,omitempty"`
+	// Joined says likewise that it goes by the joined count.
+	Joined bool `json:"joined,omitempty"`
 	// First is the position of Items[0] in the stream, from 0.
 	First int       `json:"first"`
 	Items FeedItems `json:"items"`
@@ -28,9 +30,10 @@ type FeedItem struct {
 	ID    string `json:"id"`
 	Count int    `json:"count"`
 	Fell  bool   `json:"fell"`
-	// OpenCount is read from an event, and not kept.
-	OpenCount int  `json:"open_count"`
-	Seen      Time `json:"-"`
+	// OpenCount and JoinedCount are read from an event, and not kept.
+	OpenCount   int  `json:"open_count"`
+	JoinedCount int  `json:"joined_count"`
+	Seen        Time `json:"-"`
 }
 
 // ShortID keeps a claim's clock and 48 bits of its hash, or as many characters of a finding's id.

@@ -56,6 +56,8 @@ type Request struct {
 	About      []string   `json:"about,omitempty"`
 	At         string     `json:"at,omitempty"`
 	DefaultAt  string     `json:"default_at,omitempty"`
+	SameAs     string     `json:"same_as,omitempty"`
+	BuiltAt    string     `json:"built_at,omitempty"`
 }
 
 // Claim is a claim as a node shows it. Count is nil where the node gave none.
@@ -81,6 +83,8 @@ type Claim struct {
 	Report      string     `json:"report,omitempty"`
 	Key         string     `json:"key,omitempty"`
 	About       []string   `json:"about,omitempty"`
+	SameAs      string     `json:"same_as,omitempty"`
+	BuiltAt     string     `json:"built_at,omitempty"`
 	Stands      *bool      `json:"stands,omitempty"`
 	Why         string     `json:"why,omitempty"`
 	Retracted   bool       `json:"retracted,omitempty"`
@@ -113,6 +117,11 @@ type Finding struct {
 	LastAt     string    `json:"last_at,omitempty"`
 	Fell       bool      `json:"fell,omitempty"`
 	Witnesses  []Witness `json:"witnesses,omitempty"`
+
+	SameAs          string `json:"same_as,omitempty"`
+	Holds           bool   `json:"holds,omitempty"`
+	JoinedCount     *int   `json:"joined_count,omitempty"`
+	JoinedOpenCount int    `json:"joined_open_count,omitempty"`
 }
 
 // Page is one page of a list of claims or findings.

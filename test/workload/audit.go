@@ -77,10 +77,17 @@ func (r *Run) listAll(nodes []httpapi.Node, audit Audit) {
 			run(func() { r.list(node, history.AllClaims, "/v1/claims?limit=1000"+part) })
 		}
 	}
-	run(func() { r.list(whole[0], history.AllFindings, "/v1/findings?limit=1000") })
+	findings := "/v1/findings?limit=1000"
+	if r.generator.links() {
+		findings += "&links=true"
+		run(func() {
+			r.list(whole[len(whole)/2], history.AllJoined, fmt.Sprint(findings, "&joined=true&min_count=", history.Threshold))
+		})
+	}
+	run(func() { r.list(whole[0], history.AllFindings, findings) })
 	if r.Resolves {
 		run(func() {
-			r.list(whole[len(whole)-1], history.AllOpen, fmt.Sprint("/v1/findings?limit=1000&open=true&min_count=", history.Threshold))
+			r.list(whole[len(whole)-1], history.AllOpen, fmt.Sprint(findings, "&open=true&min_count=", history.Threshold))
 		})
 	}
 	run(func() { r.export(whole[len(whole)-1]) })

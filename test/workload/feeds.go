@@ -23,7 +23,7 @@ type feeds struct {
 	lastHeard atomic.Int64 // a history.Time: the latest event or new connection
 }
 
-func followFeeds(fed, watched []httpapi.Node, resolves bool, recorder *history.Recorder) *feeds {
+func followFeeds(fed, watched []httpapi.Node, resolves, links bool, recorder *history.Recorder) *feeds {
 	ctx, stop := context.WithCancel(context.Background())
 	f := &feeds{recorder: recorder, stop: stop}
 	for _, node := range fed {
@@ -34,6 +34,9 @@ func followFeeds(fed, watched []httpapi.Node, resolves bool, recorder *history.R
 		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path})
 		if resolves {
 			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path + "&open=true", open: true})
+		}
+		if links {
+			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path + "&joined=true", joined: true})
 		}
 	}
 	return f
@@ -65,6 +68,7 @@ type follower struct {
 	op     history.Op
 	path   string
 	open   bool         // it is a watch that goes by the open count
+	joined bool         // or by the joined one
 	lastID string       // empty where there is nothing to resume
 	feed   history.Feed // the stretch not yet recorded
 }
@@ -86,7 +90,7 @@ func (f *follower) connect(ctx context.Context) {
 	if f.lastID == "" {
 		f.feed = history.Feed{Stream: int(f.streams.Add(1)), Opened: history.Now()}
 		if f.op == history.Watched {
-			f.feed.MinCount, f.feed.Open = history.Threshold, f.open
+			f.feed.MinCount, f.feed.Open, f.feed.Joined = history.Threshold, f.open, f.joined
 		}
 	}
 	for seen := history.Now(); ; {
@@ -101,6 +105,8 @@ func (f *follower) connect(ctx context.Context) {
 		}
 		if f.open {
 			item.Count = item.OpenCount
+		} else if f.joined {
+			item.Count = item.JoinedCount
 		}
 		if f.feed.Items = append(f.feed.Items, item); len(f.feed.Items) == 1000 {
 			f.flush()

@@ -20,6 +20,7 @@ type known struct {
 	id          string
 	subject     string
 	verdict     string  // empty in a relay
+	link        bool    // it is an observation with a same_as
 	node, agent int     // who published it
 	weight      int     // at least the number of claims at or beneath it
 	soleOrigin  *memory // the grounds of the one agent that made all its roots, if one did
@@ -69,7 +70,7 @@ type generator struct {
 	rng    *rand.Rand
 	prefix string // of every subject, so that runs on one lab make separate findings
 	onTime bool   // no more backdating
-	// version6 says that the lab takes reports and keys.
+	// version6 says that the lab takes reports, keys, links and builds.
 	version6 bool
 	made     int
 	lastAt   history.Time
@@ -134,6 +135,8 @@ func (g *generator) next(node, agent int) (httpapi.Request, known) {
 	switch {
 	case g.Resolves && len(g.stated.claims) > 0 && g.rng.IntN(30) == 0:
 		g.resolve(&request, &c)
+	case g.links() && g.rng.IntN(50) == 0:
+		g.link(&request, &c)
 	case g.Withdrawals && g.rng.IntN(5) == 0:
 		g.revisit(&request, &c)
 	default:
@@ -143,6 +146,7 @@ func (g *generator) next(node, agent int) (httpapi.Request, known) {
 		g.nameRun(&request)
 		g.mention(&request)
 		g.nameReportAndKey(&request)
+		g.nameBuild(&request)
 	}
 	c.subject, c.verdict = cmp.Or(request.Subject, c.subject), request.Verdict
 	return request, c
@@ -206,9 +210,9 @@ func (g *generator) state(request *httpapi.Request) {
 	}
 }
 
-func (g *generator) hotSubject() string {
-	return g.prefix + "hot/" + strconv.Itoa(g.made/200+int(g.rng.ExpFloat64()*6))
-}
+func (g *generator) hotSubject() string { return g.hot(g.hotNumber()) }
+
+func (g *generator) hotNumber() int { return g.made/200 + int(g.rng.ExpFloat64()*6) }
 
 func (g *generator) inventedID() string { return fmt.Sprintf("%016x-%s", int64(g.lastAt), g.hash()) }
 

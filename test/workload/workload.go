@@ -26,7 +26,7 @@ type Config struct {
 	// Hearsay is the share of relays and derivations that cite claims of any
 	// node, which their own may lack. In a split, these cite the other side.
 	Hearsay float64
-	// Withdrawals adds retractions, runs, `about`, and agents' conclusions from their own claims.
+	// Withdrawals adds retractions, runs, `about`, links, and agents' conclusions from their own claims.
 	Withdrawals bool
 	// Resolves adds resolves and their retractions, and watches and a list that go by the open count. It needs Withdrawals.
 	Resolves bool
@@ -85,7 +85,7 @@ func Start(config Config, recorder *history.Recorder) *Run {
 	recorder.Record(history.Event{Op: history.Began, Start: began, End: history.Now(), Statuses: statuses})
 	r.generator.version6 = slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.FeatureLevel >= httpapi.Version6 })
 	followed := without(config.Nodes, config.Unfollowed)
-	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), config.Resolves, recorder)
+	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), config.Resolves, r.generator.links(), recorder)
 	var publishing bursts
 	if config.Bursts {
 		publishing.rng = rand.New(rand.NewPCG(config.Seed, 4))
