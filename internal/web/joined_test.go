@@ -1,0 +1,37 @@
+package web_test
+
+import (
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+)
+
+func TestAJoinedBugShowsItsMembersAndWhoJoinedThem(t *testing.T) {
+	n := startNode(t)
+	curator, err := n.lab.Authority.EnrolCurator("judge", "n0042")
+	check(t, err)
+	_, err = n.registry.Add(curator.Record())
+	check(t, err)
+	n.agents[9] = curator
+	const stem = "png heap-buffer-overflow WRITE read.c copy_row < "
+	header, body, tail := stem+"read_header", stem+"read_body", stem+strings.Repeat("tail", 200)
+	for agent, subject := range []string{header, body, tail} {
+		n.observe(agent, subject, "reported", "")
+	}
+	n.sign(9, claim.Claim{Kind: claim.Observe, Subject: header, SameAs: body})
+	n.sign(1, claim.Claim{Kind: claim.Observe, Subject: header, SameAs: tail})
+	n.flush()
+	b := signedIn(t, n)
+	b.visit("#/?joined=true")
+	b.expect(".findings [data-label=Count]", "2", "1")
+	b.atBothWidths("joined-list")
+	b.visit(findingAddress(header, "reported"))
+	b.expect(".members [data-label=Subject]", header, body)
+	b.expect(".links [data-label=Link]", "holds", "does not hold")
+	b.await(".links", "judge curator")
+	b.await(".alike", "tailtail")
+	b.atBothWidths("joined")
+	b.click(".links a")
+	b.await("#link", "This link holds.")
+}
