@@ -123,15 +123,14 @@ func newEnrolAgentCommand() *cobra.Command {
 		if readOnly && curator {
 			return cluster.Change{}, nil, errors.New("--curator: a read-only agent cannot publish a link")
 		}
-		enrol := admin.EnrolAgent
-		if readOnly {
-			enrol = admin.EnrolReader
-		} else if curator {
-			enrol = admin.EnrolCurator
-		} else if cmd.Flags().Changed("read-only") || cmd.Flags().Changed("curator") {
-			enrol = admin.EnrolPublisher
+		var rights cluster.Rights
+		if cmd.Flags().Changed("read-only") {
+			rights.ReadOnly = &readOnly
 		}
-		done, err := enrol(s.ctx, args[0], nodeName, cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir)), flags.replace)
+		if cmd.Flags().Changed("curator") {
+			rights.Curator = &curator
+		}
+		done, err := admin.EnrolWith(s.ctx, rights, args[0], nodeName, cmp.Or(flags.out, filepath.Join(flags.bundlesDir(), nodeName, node.AgentsDir)), flags.replace)
 		return done, func() {
 			s.print("Enrolled agent %s%s. Its token works once %s is in the %s/ folder of %s:\nECHOMEM_TOKEN=%s",
 				args[0], marks(mark(done.Agent.ReadOnly, "read-only"), mark(done.Agent.Curator, "curator")), done.KeyFile, node.AgentsDir, nodeName, done.Agent.Token)

@@ -98,28 +98,16 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 
 // EnrolAgent enrols an agent on a node, and writes its key file into dir. A
 // name in use is refused unless replace is set, which moves the agent or
-// changes its key: the old token ends, and the name stays one origin. One that was read-only stays so.
+// changes its key: the old token ends, and the name stays one origin. It keeps its rights.
 func (a *Admin) EnrolAgent(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
-	return a.enrolAgent(ctx, nil, name, nodeName, dir, replace)
+	return a.EnrolWith(ctx, Rights{}, name, nodeName, dir, replace)
 }
 
-// EnrolReader is EnrolAgent for an agent that cannot publish.
-func (a *Admin) EnrolReader(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
-	return a.enrolAgent(ctx, a.authority.EnrolReader, name, nodeName, dir, replace)
-}
+// Rights says what an agent may do. Where a field is nil, the name keeps what it had.
+type Rights struct{ ReadOnly, Curator *bool }
 
-// EnrolPublisher is EnrolAgent for an agent that can publish, even if it could not before.
-func (a *Admin) EnrolPublisher(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
-	return a.enrolAgent(ctx, a.authority.EnrolAgent, name, nodeName, dir, replace)
-}
-
-// EnrolCurator is EnrolPublisher for an agent whose word alone joins two subjects.
-func (a *Admin) EnrolCurator(ctx context.Context, name, nodeName, dir string, replace bool) (Change, error) {
-	return a.enrolAgent(ctx, a.authority.EnrolCurator, name, nodeName, dir, replace)
-}
-
-// enrolAgent gives the agent the rights that it had if sign is nil.
-func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*identity.AgentKey, error), name, nodeName, dir string, replace bool) (Change, error) {
+// EnrolWith is EnrolAgent with a change of rights.
+func (a *Admin) EnrolWith(ctx context.Context, rights Rights, name, nodeName, dir string, replace bool) (Change, error) {
 	registry, err := a.recordsToEnrol(ctx, replace)
 	if err != nil {
 		return Change{}, err
@@ -133,12 +121,7 @@ func (a *Admin) enrolAgent(ctx context.Context, sign func(name, node string) (*i
 			return Change{}, err
 		}
 	}
-	if sign == nil {
-		sign = func(name, node string) (*identity.AgentKey, error) {
-			return enrolAsBefore(a.authority, view, name, node)
-		}
-	}
-	key, err := sign(name, nodeName)
+	key, err := rights.enrol(a.authority, view, name, nodeName)
 	if err != nil {
 		return Change{}, err
 	}

@@ -70,7 +70,7 @@ func newBundles(authority *identity.Authority, members []Member, lab *identity.V
 			records = append(records, b.address)
 		}
 		for _, name := range m.Agents {
-			agent, err := enrolAsBefore(authority, lab, name, m.Name)
+			agent, err := Rights{}.enrol(authority, lab, name, m.Name)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -99,11 +99,13 @@ func endingToken(bundles []bundle, nodeName, agentName string) (records [][]byte
 	return records
 }
 
-// enrolAsBefore enrols an agent, which stays read-only, or a curator, if it was.
-func enrolAsBefore(authority *identity.Authority, lab *identity.View, name, nodeName string) (*identity.AgentKey, error) {
-	if before, _ := lab.Agent(name); before.ReadOnly {
+// enrol signs an agent's enrolment. A revocation ends a name's time as a curator.
+func (r Rights) enrol(authority *identity.Authority, lab *identity.View, name, nodeName string) (*identity.AgentKey, error) {
+	before, _ := lab.Agent(name)
+	curator := *cmp.Or(r.Curator, new(before.Curator && !before.Revoked))
+	if *cmp.Or(r.ReadOnly, new(before.ReadOnly && !curator)) {
 		return authority.EnrolReader(name, nodeName)
-	} else if before.Curator && !before.Revoked {
+	} else if curator {
 		return authority.EnrolCurator(name, nodeName)
 	}
 	return authority.EnrolAgent(name, nodeName)

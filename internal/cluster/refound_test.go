@@ -45,7 +45,7 @@ func TestARestoreKeepsWhatTheOldLabHadTakenAway(t *testing.T) {
 	old := startLab(t, 1)
 	admin := old.admin(old.Nodes[0])
 	must(admin.RevokeAgent(t.Context(), "n0000-a0"))
-	must(admin.EnrolReader(t.Context(), "n0000-a2", "n0000", old.agentsDir(), false))
+	must(admin.EnrolWith(t.Context(), cluster.Rights{ReadOnly: new(true)}, "n0000-a2", "n0000", old.agentsDir(), false))
 	must(admin.EnrolAgent(t.Context(), "n0000-a3", "n0000", old.agentsDir(), false))
 	must(admin.RevokeAgent(t.Context(), "n0000-a3"))
 	must(admin.EnrolAgent(t.Context(), "n0000-a3", "n0000", old.agentsDir(), false))
@@ -91,7 +91,7 @@ func TestTheMachinesOfALostLabCanBeReplaced(t *testing.T) {
 func TestANewKeyLeavesAnAgentReadOnly(t *testing.T) {
 	r := startLab(t, 1)
 	admin := r.admin(r.Nodes[0])
-	must(admin.EnrolReader(t.Context(), "pager", "n0000", r.agentsDir(), false))
+	must(admin.EnrolWith(t.Context(), cluster.Rights{ReadOnly: new(true)}, "pager", "n0000", r.agentsDir(), false))
 	if code := r.publishCode(must(admin.EnrolAgent(t.Context(), "pager", "n0000", r.agentsDir(), true)).Agent.Token); code != http.StatusForbidden {
 		t.Errorf("rekeyed, its publish gets %d", code)
 	}

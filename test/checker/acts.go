@@ -7,6 +7,7 @@ import (
 
 // A report belongs to the act of its run, if the first of the finding's claims to have its name has it as a report. Retracted
 // claims take part, and voided or revoked ones do not. The workload gives each report to one run only, which is no report itself.
+// Where a key is the report, the two swap parts, and both must be unused.
 
 // ties has the run of each report that belongs to the act of that.
 type ties map[string]string
@@ -14,9 +15,18 @@ type ties map[string]string
 // acts is the ties of a finding that have to hold, and those that can.
 type acts struct{ must, may ties }
 
+// leadAndTied returns the name that begins a root's act, and the one that it ties to that, if any.
+func (c *claim) leadAndTied() (lead, tied string) {
+	if r := c.request; r.Report != "" && r.Key == r.Report {
+		return r.Report, r.Run
+	}
+	return c.request.Run, c.request.Report
+}
+
 // needs returns the names that must be unused for a root to be fresh.
 func (t ties) needs(root *claim) []string {
-	return slices.DeleteFunc([]string{root.request.Run, t[root.request.Run]}, func(name string) bool { return name == "" })
+	lead, _ := root.leadAndTied()
+	return slices.DeleteFunc(distinct([]string{lead, root.request.Run, t[root.request.Run]}), func(name string) bool { return name == "" })
 }
 
 // used returns the names that a root uses.
@@ -41,11 +51,12 @@ func (v view) actsOf(f *finding) acts {
 			continue
 		}
 		for _, root := range slices.SortedFunc(slices.Values(where(c.roots, may)), byDigests) {
-			if run := root.request.Run; !decided[run] {
-				untied[run] = true
+			lead, tied := root.leadAndTied()
+			if !decided[lead] {
+				untied[lead] = true
 			}
-			if report := root.request.Report; report != "" && !decided[report] {
-				a.may[report] = root.request.Run
+			if tied != "" && !decided[tied] {
+				a.may[tied] = lead
 			}
 			if v.mustReflect(c) && must(c) && must(root) {
 				decided[root.request.Run], decided[root.request.Report] = true, true

@@ -61,7 +61,8 @@ func laterThan(resolved history.Time, claims []*claim, valid func(*claim) bool, 
 				at, met := first[name]
 				return !met || at > resolved
 			}
-			return valid(root) && root.tested() > resolved && (isNew(root.request.Run) || root.request.Report != "" && isNew(root.request.Report))
+			lead, _ := root.leadAndTied()
+			return valid(root) && root.tested() > resolved && (isNew(lead) || root.request.Report != "" && isNew(root.request.Report))
 		})
 	})
 }

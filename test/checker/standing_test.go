@@ -173,13 +173,14 @@ func TestWhatStandsWithReportsAndKeys(t *testing.T) {
 		steps []step
 		count int
 	}{
-		"a copy of a job's file":        {[]step{named, observe("bob", "s", "file")}, 1},
-		"a copy before the job's name":  {[]step{observe("bob", "s", "file"), named}, 2},
-		"a retraction parts no act":     {[]step{named, observe("bob", "s", "file"), observe("cat", "s", "job"), retract("ann", 1)}, 1},
-		"a conclusion ties a file":      {both("file-1"), 1},
-		"or has it as a run first":      {both("file-0"), 2},
-		"a repeat of a retracted claim": {[]step{named, retract("ann", 1), observe("ann", "s", ",,file")}, 0},
-		"another key":                   {[]step{named, retract("ann", 1), observe("ann", "s", ",,other")}, 1},
+		"a copy of a job's file":         {[]step{named, observe("bob", "s", "file")}, 1},
+		"a copy before the job's name":   {[]step{observe("bob", "s", "file"), named}, 2},
+		"a retraction parts no act":      {[]step{named, observe("bob", "s", "file"), observe("cat", "s", "job"), retract("ann", 1)}, 1},
+		"a conclusion ties a file":       {both("file-1"), 1},
+		"or has it as a run first":       {both("file-0"), 2},
+		"a repeat of a retracted claim":  {[]step{named, retract("ann", 1), observe("ann", "s", ",,file")}, 0},
+		"a copy of a log with two names": {[]step{observe("bob", "s", "file"), observe("ann", "s", "job,file,file")}, 1},
+		"another key":                    {[]step{named, retract("ann", 1), observe("ann", "s", ",,other")}, 1},
 	} {
 		if allowed := countsAllowed(t, c.steps, nil); !slices.Equal(allowed, []int{c.count}) {
 			t.Errorf("%s: the checker allows %v, want %d", name, allowed, c.count)

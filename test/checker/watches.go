@@ -54,7 +54,9 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 				k.fail(Counts, e, "at %v, count %d for %v, and a walk gives %v", item.Seen, item.Count, f.statement, number(v, f))
 			}
 			up[f] = !item.Fell
-			view{model: k.model, Event: &history.Event{Node: e.Node, Start: e.Feed.Opened, End: item.Seen}}.notePinned(f, item.Count)
+			if !joins {
+				view{model: k.model, Event: &history.Event{Node: e.Node, Start: e.Feed.Opened, End: item.Seen}}.notePinned(f, item.Count)
+			}
 			if item.Fell {
 				k.report.Calls["fell"]++
 			}

@@ -98,6 +98,11 @@ func (g *generator) nameReportAndKey(request *httpapi.Request) {
 		request.Report, request.Key = file, request.Run
 	case roll < 4:
 		request.Run, request.Key = file, file
+	case roll == 4 && g.made%2 == 0: // a log with two names, and below a copy that has either
+		request.Run, request.Report, request.Key = "hash", "log", "log"
+	case roll == 4:
+		request.Run = []string{"hash", "log"}[g.made/16%2]
+		request.Key = request.Run
 	}
 }
 
