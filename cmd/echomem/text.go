@@ -134,7 +134,9 @@ func withdrawnCell(f client.Finding) string {
 
 func findingsTable(findings []client.Finding, columns findingColumns) *terminal.Table {
 	table := new(terminal.Table)
-	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.ResolvedBy != "" })
+	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool {
+		return f.ResolvedBy != "" || columns.byGroup && f.Joined().ResolvedBy != ""
+	})
 	columns.withdrawn = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Grounds() != "" })
 	columns.joined = columns.byGroup || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Group != nil })
 	columns.methods = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Methods > 0 })

@@ -90,6 +90,7 @@ func TestAJoinedWatchTellsEachRiseAndFallOnce(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t, seed, 8).withLinks()
 			s := w.open(disktest.New())
+			s.FollowLab(inSync{})
 			q := WatchQuery{
 				Threshold: pick(w.rng, Threshold{MinCount: 1}, Threshold{MinCount: 3}, Threshold{MinCount: 2, Open: true}, Threshold{MinCited: 4}, Threshold{MinNodes: 3}, Threshold{MinMethods: 2}),
 				Verdict:   pick(w.rng, "", "", "exploitable"), Prefix: pick(w.rng, "", "", "s"), Changes: seed%2 == 0, Links: seed%5 == 0,
