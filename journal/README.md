@@ -43,6 +43,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Conclusions that rest on their roots](design/conclusions-rest-on-roots.md)
 - [Counting methods](design/counting-methods.md)
 - [Counting standing claims without a walk at ingest](design/counting-what-stands.md)
+- [Joining findings that are one bug](design/joining.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
 - [Two histories: a second look](design/two-histories.md)

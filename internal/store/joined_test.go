@@ -16,10 +16,10 @@ func (w *world) link(by int, a, b string) *made {
 	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: a, SameAs: b})
 }
 
-// someSeeds is eachSeed, but for a third of them in a short run.
+// someSeeds is eachSeed, but for only three in a short run.
 func someSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if !testing.Short() || seed <= *firstSeed+*seeds/3 {
+		if !testing.Short() || seed < *firstSeed+3 {
 			test(t, seed)
 		}
 	})
