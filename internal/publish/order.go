@@ -163,7 +163,11 @@ func (s *sealer) mayLackAttempt(r *Draft) bool {
 	} else if !r.Dated || r.Run == "" {
 		return false
 	}
-	return s.doubted && time.Since(time.UnixMicro(int64(given))) > time.Since(s.started)
+	if !s.doubted {
+		return false
+	}
+	now := time.Now()
+	return now.Sub(time.UnixMicro(int64(given))) > now.Sub(s.started)
 }
 
 // checkUnordered refuses a claim with no side if its id depends on claims that the disk may have lost. That is so for a resolve

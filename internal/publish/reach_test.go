@@ -17,7 +17,7 @@ func TestARefillingNodeLetsNoSummaryPastReach(t *testing.T) {
 	lab := identitytest.NewLab(t)
 	p, agent := publisherIn(t, lab, fullPeer{room})
 	p.Doubted = func() bool { return true }
-	now := time.Now()
+	now := time.Now().Add(time.Millisecond) // after the start, even when cut to microseconds
 	summary := func(subject string, parents ...claim.ID) Draft {
 		return asOf(now, claim.Claim{Kind: claim.Derive, Subject: subject, Verdict: "v", Parents: parents})
 	}
