@@ -16,14 +16,14 @@ const mostHeads = 128
 // Content-Length, so each is filed under its text without those digits.
 type heads struct {
 	mu     sync.Mutex
-	parsed map[string]*http.Request
+	parsed map[string]*knownHead
 }
 
 var lengthFields = [][]byte{[]byte("\r\nContent-Length: "), []byte("\r\ncontent-length: ")}
 
 // find returns the plain request for a host that buffered starts with, the size of its head and the length
 // of its body. It returns nil for anything else, a head that has not all come included. The request must not be changed.
-func (l *lane) find(buffered []byte, host string) (r *http.Request, size int, length int64) {
+func (l *lane) find(buffered []byte, host string) (r *knownHead, size int, length int64) {
 	end := bytes.Index(buffered, []byte("\r\n\r\n"))
 	if end < 0 {
 		return nil, 0, 0
@@ -41,7 +41,8 @@ func (l *lane) find(buffered []byte, host string) (r *http.Request, size int, le
 		}
 		l.key = append(append(l.key[:0], head[:len(before)+len(field)]...), rest[digits:]...)
 		if r = l.heads.get(l.key); r == nil {
-			if r = parseHead(head); r == nil || !l.isPlain(r) || r.ContentLength != int64(n) {
+			r = &knownHead{Request: parseHead(head)}
+			if r.Request == nil || !l.isPlain(r.Request) || r.ContentLength != int64(n) {
 				break
 			}
 			delete(r.Header, "Content-Length")
@@ -70,17 +71,17 @@ func parseHead(head []byte) *http.Request {
 	return r
 }
 
-func (h *heads) get(key []byte) *http.Request {
+func (h *heads) get(key []byte) *knownHead {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.parsed[string(key)]
 }
 
-func (h *heads) put(key []byte, r *http.Request) {
+func (h *heads) put(key []byte, r *knownHead) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.parsed == nil || len(h.parsed) >= mostHeads {
-		h.parsed = map[string]*http.Request{}
+		h.parsed = map[string]*knownHead{}
 	}
 	h.parsed[string(key)] = r
 }

@@ -41,15 +41,14 @@ func (l *lane) run(first *http.Request) {
 		}
 		l.lanes.remove(conn)
 	}()
-	for r := first.WithContext(first.Context()); l.serve(r) && l.awaitRequest(); {
+	for fit := l.serve(first.WithContext(first.Context())); fit && l.awaitRequest(); {
 		buffered, _ := l.in.Peek(l.in.Buffered())
 		known, size, length := l.find(buffered, first.Host)
 		if returned = known == nil; returned {
 			return
 		}
 		_, _ = l.in.Discard(size)
-		r = known.WithContext(first.Context())
-		r.ContentLength, r.RemoteAddr = length, first.RemoteAddr
+		fit = l.answer(known, first, length)
 	}
 }
 

@@ -21,6 +21,7 @@ type echo struct {
 	inLane  atomic.Int64
 	server  atomic.Pointer[server]
 	entered chan struct{} // if set, a body of "wait" is announced here, and answered 100 ms later
+	repeats func() bool   // says when the reply to a body of "repeat" applies again
 }
 
 func (e *echo) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -35,6 +36,8 @@ func (e *echo) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch string(body) {
 	case "abort":
 		panic(http.ErrAbortHandler)
+	case "repeat":
+		Repeat(w, e.repeats)
 	case "wait":
 		e.entered <- struct{}{}
 		time.Sleep(100 * time.Millisecond)

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -16,11 +17,13 @@ type reply struct {
 	started bool
 	// unsent is how much of the declared length is still to be written, or -1 if there is none.
 	unsent int
+	// kept gets a copy of a reply that may be repeated.
+	kept *repeated
 }
 
 func (w *reply) reset() {
 	clear(w.header)
-	w.started = false
+	w.started, w.kept = false, nil
 }
 
 func (w *reply) Header() http.Header { return w.header }
@@ -43,9 +46,10 @@ func (w *reply) WriteHeader(status int) {
 	w.started = true
 	b := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
 	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nDate: "...)
-	_, _ = w.out.Write(append(time.Now().UTC().AppendFormat(b, http.TimeFormat), "\r\n"...))
-	_ = w.header.Write(w.out)
-	_, _ = w.out.WriteString("\r\n")
+	out := w.sink()
+	_, _ = out.Write(append(time.Now().UTC().AppendFormat(b, http.TimeFormat), "\r\n"...))
+	_ = w.header.Write(out)
+	_, _ = io.WriteString(out, "\r\n")
 }
 
 func (w *reply) Write(p []byte) (int, error) {
@@ -56,7 +60,14 @@ func (w *reply) Write(p []byte) (int, error) {
 		}
 		w.unsent -= len(p)
 	}
-	return w.out.Write(p)
+	return w.sink().Write(p)
+}
+
+func (w *reply) sink() io.Writer {
+	if w.kept != nil {
+		return io.MultiWriter(w.out, &w.kept.reply)
+	}
+	return w.out
 }
 
 func (w *reply) FlushError() error {

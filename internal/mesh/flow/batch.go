@@ -73,9 +73,9 @@ func (g *Gate) mayStart(t *Ticket) bool {
 
 func (g *Gate) byLot() bool { return g.Refusing() || g.share.Refused }
 
-// A pace spaces out the pieces of a vast batch. The window cannot: the second tree brings their names back as fast as
+// A batchPace spaces out the pieces of a vast batch. The window cannot: the second tree brings their names back as fast as
 // this node's own line carries them, while the first root has ten times the bytes to send.
-type pace struct {
+type batchPace struct {
 	// rate is in claims a second, and is 0 for any other batch. held is set if the present piece has waited for the lab.
 	rate float64
 	held bool
@@ -94,12 +94,12 @@ func (g *Gate) keepsPace(t *Ticket) bool {
 }
 
 // after returns the pace that follows a piece of so many claims.
-func (p pace) after(claims int) pace {
+func (p batchPace) after(claims int) batchPace {
 	switch {
 	case p.rate == 0:
 		return p
 	case p.held:
-		return pace{rate: max(p.rate*paceCut, largePiece)}
+		return batchPace{rate: max(p.rate*paceCut, largePiece)}
 	}
-	return pace{rate: p.rate * math.Pow(paceGrowth, float64(claims)/p.rate)}
+	return batchPace{rate: p.rate * math.Pow(paceGrowth, float64(claims)/p.rate)}
 }

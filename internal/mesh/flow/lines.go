@@ -14,9 +14,9 @@ const recent = 2 * time.Second
 // that wants them. It is self-clocked fair queueing (Golestani, 1994), in which time is counted in claims.
 type lines struct {
 	byAgent map[string]*line
-	// active is the lines with a ticket, and claims is the sum of those tickets that can be refused.
-	active []*line
-	claims int
+	// active is the lines with a ticket, and so many tickets of so many claims can be refused.
+	active          []*line
+	tickets, claims int
 	// round is the turn that was served last.
 	round int
 }
@@ -62,7 +62,7 @@ func (q *lines) push(t *Ticket) {
 	}
 	*l.listOf(t) = append(*l.listOf(t), t)
 	if !t.piece {
-		q.claims += t.claims
+		q.tickets, q.claims = q.tickets+1, q.claims+t.claims
 	}
 }
 
@@ -78,7 +78,7 @@ func (q *lines) remove(t *Ticket) {
 		*list = slices.Delete(*list, i, i+1)
 	}
 	if !t.piece {
-		q.claims -= t.claims
+		q.tickets, q.claims = q.tickets-1, q.claims-t.claims
 	}
 	if t.line.empty() {
 		q.active = slices.DeleteFunc(q.active, func(l *line) bool { return l == t.line })

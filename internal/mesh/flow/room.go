@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/links"
+	"tallowreach.example/echomem/internal/mesh/pace"
 )
 
 const (
@@ -50,7 +51,7 @@ func newRoom() room { return room{open: wideOpen, share: Share{All: 1, Queues: 1
 // size returns the window of a lab that keeps up. It is narrow on every node of an overloaded one, or those with the shortest trips would take all.
 func (g *Gate) size() float64 {
 	nodes, span := float64(max(1, g.links.Roster().Len())), (max(leastSpan, g.least*3/2) + g.share.Wider).Seconds()
-	narrow, part := 0.5+span*max(g.rate, float64(g.lab)/nodes), min(max(leastBurst, labBurst/nodes), mostBurst)
+	narrow, part := 0.5+g.narrowSpan().Seconds()*g.dueRate(), min(max(leastBurst, labBurst/nodes), mostBurst)
 	switch {
 	case g.Refusing(): // it widens as the last refusal recedes, or chance bunches of publishes would be refused and renew that
 		return narrow + part*max(0, (g.links.Now()-g.refusedAt-window).Seconds())/2
@@ -60,6 +61,17 @@ func (g *Gate) size() float64 {
 		return part
 	}
 	return part + g.unused(nodes) + 3*span*g.rate
+}
+
+// dueRate is the claims a second that the node can count on: what comes back, or its equal part of the lab's.
+func (g *Gate) dueRate() float64 {
+	return max(g.rate, float64(g.lab)/float64(max(1, g.links.Roster().Len())))
+}
+
+// narrowSpan is the span of an overloaded lab. It is shorter where waves fill early, since the rest would only queue ahead of quiet agents' claims.
+func (g *Gate) narrowSpan() time.Duration {
+	wave := min(max(links.Grace, pace.FullWave*time.Second/time.Duration(1+g.lab)), pace.LongWave)
+	return max(leastSpan*(wave+links.Grace/2)/(pace.LongWave+links.Grace/2), g.least*3/2) + g.share.Wider
 }
 
 // unused returns what this node may have of the others' parts. When waves stall, every node seems to be the main sender,
@@ -92,7 +104,11 @@ func (g *Gate) follow(share Share, own Abroad) {
 	}
 	kept := math.Exp(-elapsed.Seconds() / leastSpan.Seconds())
 	g.ownLately, g.labLately = kept*g.ownLately+float64(own.Back), kept*g.labLately+float64(own.Back+own.Others)
-	g.least = min(g.least+elapsed/20, g.trip)
+	rise := elapsed / 20
+	if share.Overloaded && g.links.Conditions.Occupied { // the window's own queue lengthens trips, and would widen it in turn
+		rise /= 10
+	}
+	g.least = min(g.least+rise, g.trip)
 }
 
 // fits lets a publish of any size into a window that has room and has long been open. After a slow trip, a single claim may still go and time another.

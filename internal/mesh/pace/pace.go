@@ -24,6 +24,9 @@ const (
 	ShortWave = 59 * time.Millisecond
 )
 
+// FullWave is the claims with which a wave leaves early. More would save little, and take longer at every hop.
+const FullWave = 320
+
 const (
 	// Waves lengthen in steps as the claims that a core stores in a second, over all its nodes, go from roomy to packed.
 	// Short waves cost a node about as much as wavesCost claims a second.
@@ -84,6 +87,9 @@ func (t *Table) Advance(leads bool, rate int) (wave time.Duration, crowding link
 	if leads {
 		t.count()
 		needed := waveFor(t.perCore * float64(rate+wavesCost))
+		if t.perCore >= 2 && t.links.Conditions.Load != links.KeepsUp { // what it stores then says nothing of its load
+			needed = LongWave
+		}
 		if now := t.links.Now(); needed >= t.wave || now >= t.neededAt+hold {
 			t.wave, t.neededAt = needed, now
 		}
