@@ -48,7 +48,7 @@ func (k *checker) judgeAudit() {
 
 func (k *checker) judgeAgreement() {
 	e := k.agreement
-	k.report.AgreedAfter = e.End.Sub(e.Start)
+	k.report.AgreedAfter, k.report.ApartUntil = e.End.Sub(e.Start), max(0, k.lastApart.Sub(e.Start))
 	if k.report.AgreedAfter > k.AgreeWithin {
 		k.fail(Converges, nil, "waited %v for the nodes to agree, and %v is allowed", k.report.AgreedAfter, k.AgreeWithin)
 	}

@@ -393,6 +393,19 @@ func TestDelaysLeaveOutASlowNodesDescendants(t *testing.T) {
 	}
 }
 
+func TestRefusalsLeaveOutANodeOnlyWhileItIsAway(t *testing.T) {
+	h := sound()
+	h["away"] = &history.Event{Op: history.Away, Node: "n0", Start: late, End: 2 * late}
+	for _, node := range []string{"n0", "n1"} {
+		for _, at := range []history.Time{late - 20, late - 5, late + 5, 2*late + 1} {
+			h[fmt.Sprint(node, at)] = &history.Event{Op: history.Read, Node: node, ID: id(1), Code: 503, Start: at, End: at + 10}
+		}
+	}
+	if w := check(t, h).Phases[0]; w.ReadsRefused != 6 {
+		t.Errorf("got %+v, want all four refusals of n1, and the first and last of n0", w)
+	}
+}
+
 func pendingMerge(h events) httpapi.Claim {
 	c := h["merge"].Claims[0]
 	c.Status, c.Missing, c.Count, c.Finding = "pending", []string{id(2)}, nil, ""

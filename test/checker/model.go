@@ -131,6 +131,7 @@ type model struct {
 	skewed      map[string][]*history.Event // by node, in order
 	slewed      map[string][]*history.Event // by node
 	slow        map[string][]*history.Event // by node
+	away        map[string][]*history.Event // by node
 	voided      map[string][]*history.Event // by agent
 	revoked     map[string]*history.Event   // by agent
 	left        map[string]bool             // by node
@@ -145,6 +146,7 @@ type model struct {
 	listsOpen   bool // the audit has a list of open findings
 	listsJoined bool // and a joined one
 	agreement   *history.Event
+	lastApart   history.Time             // after that
 	attempt     int                      // the last of the audit
 	pages       map[int][]page           // by attempt
 	blocks      map[string]history.Block // by id: those of the audit with an After, or of version 6
@@ -166,6 +168,7 @@ func newModel() *model {
 		skewed:      map[string][]*history.Event{},
 		slewed:      map[string][]*history.Event{},
 		slow:        map[string][]*history.Event{},
+		away:        map[string][]*history.Event{},
 		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
 		left:        map[string]bool{},
@@ -199,6 +202,8 @@ func (m *model) learn(e *history.Event) {
 		m.listsOpen = true
 	case history.AllJoined:
 		m.listsJoined = true
+	case history.Apart:
+		m.lastApart = max(m.lastApart, e.End)
 	case history.Level:
 		m.levels = append(m.levels, e)
 	case history.PutBack:
@@ -218,6 +223,8 @@ func (m *model) learn(e *history.Event) {
 		m.slewed[e.Node] = append(m.slewed[e.Node], e)
 	case history.Slow:
 		m.slow[e.Node], m.faults = append(m.slow[e.Node], e), append(m.faults, e)
+	case history.Away:
+		m.away[e.Node] = append(m.away[e.Node], e)
 	case history.Voided:
 		m.voided[e.Agent] = append(m.voided[e.Agent], e)
 	case history.Revoked:

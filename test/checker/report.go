@@ -52,6 +52,10 @@ type Report struct {
 	Sent, Held, Expired, StillPending, LostWithDisk int
 	HighestCount                                    int
 	AgreedAfter                                     time.Duration
+	// ApartUntil is the last time that the nodes were seen to differ after they had agreed, counted as AgreedAfter is.
+	ApartUntil time.Duration
+	// LongestAway is the longest time for which a node was noted as away.
+	LongestAway time.Duration
 	// Timeline has windows of one length, and Phases one from each fault until the next.
 	Timeline, Phases []*Window
 	// Periods has one for each that was asked for.
@@ -69,10 +73,13 @@ func (r *Report) tally(e *history.Event) {
 		key += " " + e.Claims[0].Status
 	case e.Code != 0:
 		key += " " + strconv.Itoa(e.Code)
-	case e.Note != "" && e.Op != history.Fault && e.Op != history.Slow:
+	case e.Note != "" && !slices.Contains([]history.Op{history.Fault, history.Slow, history.Away, history.Apart}, e.Op):
 		key += " unknown"
 	}
 	r.Calls[key]++
+	if e.Op == history.Away {
+		r.LongestAway = max(r.LongestAway, e.End.Sub(e.Start))
+	}
 	if e.Op == history.Publish && len(e.Claims) == 1 {
 		r.Calls[e.Request.Kind+" acknowledged"]++
 		if e.Claims[0].Status == httpapi.Pending && e.Claims[0].Copies == 2 {
@@ -104,6 +111,12 @@ func (r *Report) String() string {
 	lines = append(lines, strings.Join(calls, ", "),
 		fmt.Sprintf("%d claims sent, %d held, %d expired, %d still pending, %d 202s lost with their disk; highest count %d; agreed after %v",
 			r.Sent, r.Held, r.Expired, r.StillPending, r.LostWithDisk, r.HighestCount, r.AgreedAfter.Round(time.Millisecond)))
+	if r.ApartUntil > 0 {
+		lines = append(lines, fmt.Sprintf("the nodes then differed again, last after %v", r.ApartUntil.Round(time.Millisecond)))
+	}
+	if r.LongestAway > 0 {
+		lines = append(lines, fmt.Sprintf("no node was away for over %v", r.LongestAway.Round(time.Millisecond)))
+	}
 	for _, p := range Promises {
 		if r.Violations[p] == 0 {
 			lines = append(lines, "kept    "+string(p))

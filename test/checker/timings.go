@@ -49,9 +49,15 @@ const inFlight = time.Second
 
 func (k *checker) timed(node string) bool { return !k.Untimed[node] && k.slow[node] == nil }
 
+// wasAway reports whether a node was away at any time in a stretch.
+func (k *checker) wasAway(node string, from, to history.Time) bool {
+	return slices.ContainsFunc(k.away[node], func(e *history.Event) bool { return e.Start <= to && from <= e.End })
+}
+
 func (k *checker) learnUntimed() {
 	for _, c := range k.claims {
 		c.untimed = k.Untimed[c.node] || slices.ContainsFunc(c.parents, func(parent *claim) bool { return parent.untimed }) ||
+			k.wasAway(c.node, c.sent, c.sent.Add(inFlight)) ||
 			slices.ContainsFunc(k.slow[c.node], func(e *history.Event) bool { return e.Start.Add(-inFlight) <= c.sent && c.sent <= e.End })
 	}
 }
@@ -128,7 +134,7 @@ func (k *checker) timeArrivals(node string, arrivals []arrival) {
 	}
 	arrivals = slices.DeleteFunc(arrivals, func(c arrival) bool {
 		return !slices.ContainsFunc(c.acks, func(a ack) bool { return a.start == c.sent && a.status != httpapi.Pending }) ||
-			c.untimed
+			c.untimed || k.wasAway(node, c.sent, c.seen)
 	})
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -144,9 +150,11 @@ func (k *checker) summarise() {
 		k.report.HighestCount = max(k.report.HighestCount, c.origins)
 	}
 	slices.SortFunc(k.report.Refusals, func(a, b Refusal) int { return cmp.Compare(a.Start, b.Start) })
-	for _, r := range k.report.Refusals {
+	for i := range k.report.Refusals {
+		r := &k.report.Refusals[i]
+		r.Away = k.wasAway(r.Node, r.Start, r.End)
 		switch {
-		case len(k.claims) == 0 || !k.timed(r.Node):
+		case len(k.claims) == 0 || !k.timed(r.Node) || r.Away:
 		case r.IsRead():
 			w := k.windowAt(r.Start)
 			w.ReadsRefused, w.refusing = w.ReadsRefused+1, append(w.refusing, r.Node)

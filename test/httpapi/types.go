@@ -158,6 +158,7 @@ type Block struct {
 // Status is the reply of /v1/status.
 type Status struct {
 	Node          string `json:"node"`
+	Version       string `json:"version,omitempty"`
 	State         string `json:"state"`
 	Reason        string `json:"reason,omitempty"`
 	Claims        int    `json:"claims"`

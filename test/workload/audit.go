@@ -32,6 +32,8 @@ type Audit struct {
 	Since history.Time
 	// Patience is how long to wait for agreement before auditing all the same.
 	Patience time.Duration
+	// Stay is how long to go on asking once they agree. Each time that they then differ is recorded.
+	Stay time.Duration
 	// Whole is how many nodes list all their claims, at least one. Every node
 	// lists its pool and a page of claims, and answers some rounds of reads.
 	Whole int
@@ -46,8 +48,9 @@ func (r *Run) Audit(audit Audit) {
 	nodes := without(r.Nodes, audit.Gone)
 	settled := func(s []httpapi.Status) bool { return Agreed(s) && sameHorizon(s) }
 	agreement := r.awaitAgreement(nodes, settled, audit.Since, audit.Patience)
+	r.notePartings(nodes, audit.Stay)
 	for agreement.Attempt = 1; ; agreement.Attempt++ {
-		if agreement.Attempt > 1 {
+		if agreement.Attempt > 1 || audit.Stay > 0 {
 			agreement.Statuses = r.awaitAgreement(nodes, settled, history.Now(), audit.Patience).Statuses
 		}
 		r.attempt, agreement.Before = agreement.Attempt, history.Now()

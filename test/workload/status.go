@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -82,7 +83,7 @@ func (r *Run) probeLevel(ctx context.Context) {
 // node may still be releasing claims from its pool.
 func (r *Run) awaitAgreement(nodes []httpapi.Node, agreed func([]httpapi.Status) bool, since history.Time, patience time.Duration) history.Event {
 	e := history.Event{Op: history.Agreement, Start: since}
-	for agreedOn := ""; ; time.Sleep(r.pollEvery()) {
+	for agreedOn := ""; ; time.Sleep(min(r.pollEvery(), time.Second)) {
 		e.Statuses = Statuses(context.Background(), nodes, 0)
 		now := history.Now()
 		switch {
@@ -95,4 +96,37 @@ func (r *Run) awaitAgreement(nodes []httpapi.Node, agreed func([]httpapi.Status)
 			return e
 		}
 	}
+}
+
+// notePartings records each time in a while that the nodes do not agree.
+func (r *Run) notePartings(nodes []httpapi.Node, while time.Duration) {
+	for began := time.Now(); time.Since(began) < while; time.Sleep(min(r.pollEvery(), time.Second)) {
+		start, statuses := history.Now(), Statuses(context.Background(), nodes, 0)
+		if !Agreed(statuses) {
+			r.recorder.Record(history.Event{Op: history.Apart, Start: start, End: history.Now(), Note: Describe(statuses)})
+		}
+	}
+}
+
+// Describe says in a line how a lab stands.
+func Describe(statuses []httpapi.Status) string {
+	var ready, catchingUp, pending, fewest, most, smallestSide, level int
+	digests, horizons := map[string]bool{}, map[string]bool{}
+	for _, s := range statuses {
+		if s.State == httpapi.CatchingUp {
+			catchingUp++
+		}
+		if s.State != httpapi.Ready {
+			continue
+		}
+		ready++
+		if ready == 1 {
+			fewest, smallestSide, level = s.Claims, s.Connected, s.FeatureLevel
+		}
+		fewest, most, smallestSide = min(fewest, s.Claims), max(most, s.Claims), min(smallestSide, s.Connected)
+		pending, level = pending+s.Pending, min(level, s.FeatureLevel)
+		digests[s.Digest], horizons[s.Horizon] = true, true
+	}
+	return fmt.Sprintf("%d ready, %d catching up, %d silent; ready nodes hold %d to %d claims and %d pending in all; smallest side %d; %d digests, %d horizons; level %d",
+		ready, catchingUp, len(statuses)-ready-catchingUp, fewest, most, pending, smallestSide, len(digests), len(horizons), level)
 }

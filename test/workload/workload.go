@@ -42,6 +42,8 @@ type Config struct {
 	Feeds, Watches int
 	// Unfollowed has the nodes that are not picked for either.
 	Unfollowed map[string]bool
+	// Restarts has every node polled, so that the time from its stop until it is ready again is recorded as away.
+	Restarts bool
 	// Timeout is how long a call waits before its outcome counts as unknown.
 	Timeout time.Duration
 }
@@ -95,6 +97,11 @@ func Start(config Config, recorder *history.Recorder) *Run {
 	r.calls.Go(func() { r.pace(ctx, config.Rate, publishing, 2, r.publish) })
 	r.calls.Go(func() { r.pace(ctx, config.Reads, bursts{}, 3, r.read) })
 	r.calls.Go(func() { r.probeLevel(ctx) })
+	if config.Restarts {
+		for _, node := range config.Nodes {
+			r.calls.Go(func() { r.noteRestarts(ctx, node) })
+		}
+	}
 	if config.Void != nil {
 		r.calls.Go(func() { r.voidNowAndThen(ctx) })
 	}

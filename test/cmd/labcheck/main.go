@@ -48,6 +48,10 @@ var (
 	untimed  = flag.String("untimed", "", "nodes that are not followed, and whose claims are left out of the delays, separated by commas")
 	refusals = flag.String("refusals", "", "also write every call that was refused or not answered to this file")
 	window   = flag.Duration("window", 10*time.Second, "length of each line of the timeline; each noted fault starts a new one")
+	stay     = flag.Duration("stay", 0, "how long to go on comparing the nodes once they agree")
+	restarts = flag.Bool("restarts", false, "poll each node, and leave it out of the timeline from when it stops until it is ready again")
+	await    = flag.Bool("await", false, "only wait until every node is ready and reaches all, and name the trees' roots")
+	progress = flag.Duration("progress", 10*time.Second, "how often to log how the lab stands")
 	others   = flag.Bool("others", false, "allow claims from other writers and earlier runs")
 	jsonPath = flag.String("json", "", "also write the report to this file as JSON")
 )
@@ -56,6 +60,13 @@ func main() {
 	flag.Parse()
 	debug.SetGCPercent(300) // collections would count as the nodes' delays
 	log.SetFlags(log.Ltime | log.LUTC)
+	if *await {
+		if err := awaitWhole(); err != nil {
+			log.Print(err)
+			os.Exit(2)
+		}
+		return
+	}
 	report, err := run()
 	if err != nil {
 		log.Print(err)
@@ -123,12 +134,16 @@ func record() error {
 	load := workload.Start(workload.Config{
 		Nodes: nodes, Seed: *seed, Rate: *rate, Reads: *reads, Hearsay: *hearsay, Timeout: *timeout,
 		Withdrawals: !*plain, Resolves: !*plain && *resolves, Bursts: !*steady, Feeds: *feeds, Watches: *watches, Unfollowed: untimedNodes(),
+		Restarts: *restarts,
 	}, recorder)
-	watch(nodes)
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	go logProgress(ctx, nodes)
+	awaitEndOfLoad()
 	ended := history.Now()
 	log.Printf("load ended; %d turns were skipped on nodes that did not answer; auditing", load.Stop())
 	gone, err := nodesThatLeft()
-	load.Audit(workload.Audit{Since: ended, Patience: *patience, Whole: *whole, Gone: gone})
+	load.Audit(workload.Audit{Since: ended, Patience: *patience, Stay: *stay, Whole: *whole, Gone: gone})
 	return errors.Join(err, recorder.Close())
 }
 
@@ -141,41 +156,11 @@ func nodesThatLeft() (map[string]bool, error) {
 	})
 }
 
-// watch logs how the lab stands, until the load is due to end.
-func watch(nodes []httpapi.Node) {
+func awaitEndOfLoad() {
 	ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, *duration)
-	defer cancel()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(10 * time.Second):
-		}
-		statuses := workload.Statuses(ctx, nodes, 0)
-		if ctx.Err() == nil {
-			log.Print(describe(statuses))
-		}
+	select {
+	case <-ctx.Done():
+	case <-time.After(*duration):
 	}
-}
-
-func describe(statuses []httpapi.Status) string {
-	var ready, catchingUp, pending, fewest, most, smallestSide int
-	for _, s := range statuses {
-		if s.State == httpapi.CatchingUp {
-			catchingUp++
-		}
-		if s.State != httpapi.Ready {
-			continue
-		}
-		ready++
-		if ready == 1 {
-			fewest, smallestSide = s.Claims, s.Connected
-		}
-		fewest, most, smallestSide = min(fewest, s.Claims), max(most, s.Claims), min(smallestSide, s.Connected)
-		pending += s.Pending
-	}
-	return fmt.Sprintf("%d ready, %d catching up, %d silent; ready nodes hold %d to %d claims and %d pending in all; smallest side %d",
-		ready, catchingUp, len(statuses)-ready-catchingUp, fewest, most, pending, smallestSide)
 }
