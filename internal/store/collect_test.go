@@ -485,9 +485,9 @@ func TestAClaimThatExpiresWhileItIsSuppliedIsNotPassedOver(t *testing.T) {
 	must(t, err)
 	w.equal("the collection", collect(t, s, sweep), outcome{Dropped: 1})
 	for _, maxBytes := range []int{1, 1 << 20} {
-		if _, n, err := s.ReadAt(nil, positions, maxBytes); !errors.Is(err, ErrNoSuchPosition) {
-			t.Errorf("within %d bytes it read %d, with the error %v", maxBytes, n, err)
-		}
+		frames, n, err := s.ReadFrames(positions, maxBytes)
+		must(t, err)
+		w.equal("positions, frames and blocks, which show the gap", []int{n, len(frames), len(frames[0].Blocks)}, []int{2, 1, 1})
 	}
 }
 

@@ -85,10 +85,8 @@ func (w *world) holdsExactly(s *Store, claims []*made) {
 	}
 	must(w.t, s.Export(w.t.Context(), func(id claim.ID, _ claim.Block) error { exported = append(exported, id); return nil }))
 	w.equal("the export", exported, want)
-	packed, err := s.ReadLog(nil, 0, s.Head())
-	must(w.t, err)
-	logged, _ := unpack(w.t, packed)
-	w.equal("the log", logged, want)
+	inLog, _ := logged(w.t, s, s.now().ledger.Next(0), s.Head())
+	w.equal("the log", inLog, want)
 	var all []claim.ID
 	for _, m := range w.claims {
 		all = append(all, m.id)

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"runtime"
 
-	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // Mark is a position in the order of acceptance, with a stamp that tells this history from any other.
@@ -26,18 +24,6 @@ func (s *Store) Flushed() uint64 { return s.flushed.Load() }
 
 // Released gets a value when claims from the pool have been accepted outside any call of Ingest.
 func (s *Store) Released() <-chan struct{} { return s.released }
-
-// ReadLog appends the held blocks between two positions, each as its payload's length
-// in a varint, its payload and its signature.
-func (s *Store) ReadLog(dst []byte, from, to uint64) ([]byte, error) {
-	err := s.Read(func(p tally.Pinned) error {
-		return p.Ledger.Each(from, to, func(r blocklog.Record) error {
-			dst = r.Pack(dst)
-			return nil
-		})
-	})
-	return dst, err
-}
 
 // Sync returns once everything ingested before the call, accepted or pending,
 // is durable. Callers that wait together share one flush.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -14,12 +13,17 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
-func unpack(t testing.TB, packed []byte) (ids []claim.ID, bytes int) {
-	for len(packed) > 0 {
-		size, n := binary.Uvarint(packed)
-		_, id, err := claim.Decode(packed[n : n+int(size)])
+// logged reads the held claims between two positions, as a link does.
+func logged(t testing.TB, s *Store, from, to uint64) (ids []claim.ID, bytes int) {
+	var positions []uint64
+	for at := from; at < to; at++ {
+		positions = append(positions, at)
+	}
+	blocks, _ := unpackedFrom(t, s, positions)
+	for _, block := range blocks {
+		_, id, err := claim.Decode(block.Payload)
 		must(t, err)
-		ids, bytes, packed = append(ids, id), bytes+int(size)+64, packed[n+int(size)+64:]
+		ids, bytes = append(ids, id), bytes+block.Size()
 	}
 	return ids, bytes
 }
@@ -42,9 +46,7 @@ func TestRunsGiveEachClaimOnceParentsFirstUnderItsSource(t *testing.T) {
 		settle(t, s)
 		var seen []claim.ID
 		for _, run := range s.Runs(nil, 0) {
-			packed, err := s.ReadLog(nil, run.From, run.To)
-			must(t, err)
-			ids, bytes := unpack(t, packed)
+			ids, bytes := logged(t, s, run.From, run.To)
 			w.equal("the run", run, Run{uint64(len(seen)), uint64(len(seen) + len(ids)), run.Source, bytes, false})
 			for _, id := range ids {
 				w.equal("it came from that source", slices.Contains(sourceOf[id], run.Source), true)
@@ -55,11 +57,9 @@ func TestRunsGiveEachClaimOnceParentsFirstUnderItsSource(t *testing.T) {
 			}
 		}
 		w.equal("claims", []uint64{uint64(len(seen)), s.Head()}, []uint64{300, 300})
-		packed, err := s.ReadLog(nil, 0, 300)
-		must(t, err)
-		all, _ := unpack(t, packed)
+		all, _ := logged(t, s, 0, 300)
 		w.equal("the whole log", all, seen)
-		_, err = s.ReadLog(nil, 0, 301)
+		_, _, err := s.ReadFrames([]uint64{299, 300}, 1<<20)
 		w.equal("past the head", err, ErrNoSuchPosition)
 		w.check(s, w.claims)
 	})

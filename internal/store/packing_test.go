@@ -21,7 +21,7 @@ func openPlain(t testing.TB, o Options) *Store {
 }
 
 // unpackedFrom returns the blocks that ReadFrames gives for some positions, and how many of them came packed.
-func unpackedFrom(t *testing.T, s *Store, positions []uint64) (blocks []claim.Block, packed int) {
+func unpackedFrom(t testing.TB, s *Store, positions []uint64) (blocks []claim.Block, packed int) {
 	for len(positions) > 0 {
 		frames, n, err := s.ReadFrames(positions, 20<<10)
 		must(t, err)
@@ -51,14 +51,13 @@ func TestOnlyTheAcceptedClaimsOfAPeersFramesAreStoredAndPassedOn(t *testing.T) {
 
 	s = w.open(fs.Crash(nil))
 	w.equal("accepted and pending", []uint64{s.Stats().Claims, s.Stats().Pending}, []uint64{599, 1})
+	accepted := slices.Concat([]*made{claims[5], claims[200]}, claims[:5], claims[6:100], claims[101:200], claims[201:])
 	for _, step := range []uint64{1, 3} {
 		var positions []uint64
+		var got, want []byte
 		for at := uint64(0); at < s.Head(); at += step {
-			positions = append(positions, at)
+			positions, want = append(positions, at), accepted[at].block.Pack(want)
 		}
-		want, _, err := s.ReadAt(nil, positions, 1<<30)
-		must(t, err)
-		var got []byte
 		read, packed := unpackedFrom(t, s, positions)
 		for _, b := range read {
 			got = b.Pack(got)

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/blocklog"
-	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -62,36 +60,6 @@ func (s *Store) Submit(blocks []claim.Block, o IngestOptions) (wait func() ([]Re
 }
 
 var errEnough = errors.New("enough has been read")
-
-// ReadAt appends the blocks at some rising positions as ReadLog does, until it has added maxBytes. It says how
-// many it has added, or returns ErrNoSuchPosition if one has expired.
-func (s *Store) ReadAt(dst []byte, positions []uint64, maxBytes int) (_ []byte, n int, err error) {
-	maxBytes += len(dst)
-	if len(positions) > mostLiveBlocks {
-		pause.Sharpen()
-	}
-	add := func(r blocklog.Record) error {
-		if dst, n = r.Pack(dst), n+1; len(dst) >= maxBytes {
-			return errEnough
-		}
-		return nil
-	}
-	err = s.Read(func(p tally.Pinned) error {
-		for n < len(positions) {
-			run := heldRun(p.Ledger.Tip, positions[n:])
-			if run == 0 { // Each would pass over it, and a full frame would hide that
-				return ErrNoSuchPosition
-			}
-			if err := p.Ledger.Each(positions[n], positions[n]+run, add); errors.Is(err, errEnough) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return dst, n, err
-}
 
 // heldRun counts the first of some positions that are held and follow each other.
 func heldRun(tip *ledger.Tip, positions []uint64) (n uint64) {
