@@ -28,6 +28,8 @@ const (
 	// A list of mostSorted findings is sorted at once. A longer one is picked out of all births, unless
 	// it proves so sparse that a page passes mostSifted of those, and has at most mostNarrow findings.
 	mostSorted, mostSifted = 1024, 16 << 10
+	// A list with bounds, which need not be read to be sorted, may be so many times as long if it is so many times as sparse.
+	boundsAllow = 8
 	// Nothing is listed until a sort has ended, so one that takes longer than this is given up.
 	mostSortTime = mostPageTime / 4
 )
@@ -46,6 +48,9 @@ func (o order) of(l tally.Falling) byBirth {
 				if passed == mostSifted/betweenPauses {
 					from = b
 					members, all, err = o.membersOf(l, mostNarrow, from)
+				} else if passed == boundsAllow*mostSifted/betweenPauses && o.bound.Clock != 0 {
+					from = b
+					members, all, err = o.membersOf(l, boundsAllow*mostNarrow, from)
 				}
 				return !all && err == nil && fn(b, pause)
 			})
@@ -73,11 +78,12 @@ type shortList struct {
 // membersOf returns a list's findings, if it has no more than so many and they are soon read. It leaves unread those that surely come after a birth.
 func (o order) membersOf(l tally.Falling, most int, from tally.Birth) (members shortList, all bool, err error) {
 	began, listed := time.Now(), []member(nil)
-	short := func() bool { return len(listed)+len(members.unread) <= most && time.Since(began) < mostSortTime }
+	few := func() bool { return len(listed)+len(members.unread) <= most && len(listed) <= mostNarrow }
+	short := func() bool { return few() && time.Since(began) < mostSortTime }
 	err = l(math.MaxUint64, func(finding uint64) bool {
 		if b := o.bound; b.Finding == finding && b.Clock != 0 && b.Clock < from.Clock {
 			members.unread = append(members.unread, b)
-			return short()
+			return few() && (len(members.unread)%ReadStep != 0 || short())
 		}
 		listed = append(listed, member{Birth: tally.Birth{Finding: finding}})
 		if o.Card != nil && len(listed) <= mostSorted {
