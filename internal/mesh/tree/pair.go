@@ -90,7 +90,7 @@ func (p *Pair) Count() (changed bool) {
 func (p *Pair) Search() {
 	for i, t := range p.trees {
 		other := p.trees[1-i]
-		t.Search(other.place() != 0 && t.uplink != nil && t.isOverdue() && other.bringsNothing(t.record.beat))
+		t.Search(other.place() != 0 && t.uplink != nil && t.isOverdue() && other.hasFailedToo(&t.record))
 	}
 }
 

@@ -19,8 +19,8 @@ type record struct {
 	heardAt, beat time.Duration
 	ready         bool
 	above         uint64
-	// dry is set if that said that the root's word is overdue.
-	dry bool
+	// dryAt is when one last said that the root's word is overdue.
+	dryAt time.Duration
 	// debt is the time that counts against it, as of heardAt.
 	debt time.Duration
 	poor bool
@@ -43,7 +43,9 @@ func (t *Tree) heardUplink(heartbeat links.Heard) {
 		r.debt = max(0, r.debt-gap)
 	}
 	r.heardAt, r.beat, r.ready, r.above = now, min(heartbeat.Next, poorAfter), heartbeat.Ready, heartbeat.Above
-	r.dry = heartbeat.Overdue > 0
+	if heartbeat.Overdue > 0 {
+		r.dryAt = now
+	}
 }
 
 // isOverdue reports whether the uplink has not kept its promise, or there is none.
@@ -51,9 +53,11 @@ func (t *Tree) isOverdue() bool {
 	return t.uplink == nil || t.links.Due(t.record.heardAt+t.record.beat+links.Grace)
 }
 
-// bringsNothing reports whether no waves come down this tree, where the other's uplink has promised one in each beat.
-func (t *Tree) bringsNothing(beat time.Duration) bool {
-	return t.isOverdue() || t.record.dry || t.links.Silent(t.uplink.link, beat+links.Grace)
+// hasFailedToo reports whether no waves come down this tree, or none did at some time since the other's uplink last spoke.
+// Those that come after that may be from the root of a fragment.
+func (t *Tree) hasFailedToo(other *record) bool {
+	dry := t.record.dryAt >= min(t.record.heardAt, other.heardAt)
+	return t.isOverdue() || dry || t.links.Silent(t.uplink.link, other.beat+links.Grace)
 }
 
 // judgeUplink reports whether it is poor. It is not to blame for this node's stalls, nor for an overload that came first.

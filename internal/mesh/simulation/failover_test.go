@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// Long waves in turns have the old roots' children leave at different moments, each with claims that the others lack.
+func TestNewRootsMakeUpForWhatTheirChildrenMissed(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < 500*time.Millisecond; phase += 250 * time.Millisecond {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: 52, hosts: 52, crowded: everyRank})
+			w.run(3 * time.Second)
+			w.rate, w.citesHeld = 400, true
+			w.run(2*time.Second + phase)
+			each(w.roots(), (*node).pause)
+			spread, _ := w.measureBeside(time.Second, w.roots()...)
+			atMost(t, "p99 to spread", spread, 800*time.Millisecond)
+		})
+	}
+}
+
+func TestASilentRootIsSoonLeftIfTheOtherTreeHasFalteredMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := busyLab(t, 30)
+	first, second := w.all[0], w.all[w.nodes-1]
+	beaten := false
+	second.tamper = func(message wire.Message) wire.Message {
+		stream, is := message.(*wire.Stream)
+		beaten = beaten || is && stream.Heartbeat != nil && stream.Heartbeat.Next > 0
+		return message
+	}
+	for !beaten {
+		w.run(time.Millisecond)
+	}
+	first.pause()
+	second.pause()
+	w.after(280*time.Millisecond, first.resume)
+	w.run(900 * time.Millisecond)
+	beneath := 0
+	for _, n := range w.all {
+		if n.machine.Status().Uplinks[1] == second.peer.Name {
+			beneath++
+		}
+	}
+	atMost(t, "nodes beneath the frozen root", beneath, 1) // its heir has no other place to go
+}
