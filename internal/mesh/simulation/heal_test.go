@@ -174,7 +174,7 @@ func TestANodeThatIsFillingPoolsFewLiveClaims(t *testing.T) {
 func pullingFrom(t *testing.T, claims int, supply func(*wire.Supply) wire.Message) (w *world, n *node) {
 	w = running(t, setup{nodes: 3})
 	w.fill(w.all[1], claims)
-	w.run(time.Second)
+	w.run(3 * time.Second) // or a new root would repeat them
 	supplied := false
 	w.all[0].lie(func(message wire.Message) wire.Message {
 		if m, ok := message.(*wire.Supply); ok {
