@@ -52,13 +52,15 @@ func TestNoNodeServesManyInALargeHeal(t *testing.T) {
 func TestEveryNodeStartsToPullAsASplitHeals(t *testing.T) {
 	t.Parallel()
 	const missing = 12_000
+	var all time.Duration
 	for seed := range uint64(12) {
 		w := halvesLacking(t, setup{nodes: 16, rate: 10, seed: *seedFlag*10 + seed}, missing)
 		w.heal()
-		w.within(3200*time.Millisecond, "pulling", func() error {
+		all += w.within(3200*time.Millisecond, "pulling", func() error {
 			return unless(!slices.ContainsFunc(w.all, func(n *node) bool { return len(n.store.log) < missing*11/10 }))
 		})
 	}
+	atMost(t, "the mean time until all pull", all/12, 2100*time.Millisecond)
 }
 
 // The tree hears of a heal, and only a third of the lab can have the backlog.
