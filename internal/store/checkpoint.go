@@ -102,8 +102,13 @@ func (c *checkpoints) noteBacklog() {
 	}
 }
 
-// startGap follows each checkpoint. Its timer keeps no closed store in memory.
+// startGap follows each checkpoint, unless what gathers in a gap could make the disk seem full. Its timer keeps no closed store in memory.
 func (c *checkpoints) startGap() {
+	free, err := c.health.fs.Free(c.health.dir)
+	if err == nil && free < uint64(c.health.headroom()+overdue*backlogCheckpointBytes) {
+		c.gapEnds.Store(nil)
+		return
+	}
 	gap, wanted := time.Duration(c.jitter*float64(leastCheckpointGap)), c.wanted
 	c.gapEnds.Store(new(time.Now().Add(gap)))
 	time.AfterFunc(gap, func() { signal(wanted) })
