@@ -38,19 +38,29 @@ func (n *node) countConfirmed() *int {
 // Each frame wakes a node, which costs as much as several claims do.
 func TestABusyLabWakesEachNodeSeldom(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 111, hosts: 111, rate: 1000, crowded: everyRank})
+	checkWakeUps(t, everyRank, 115)
+	checkWakeUps(t, nil, 215)
+}
+
+func checkWakeUps(t *testing.T, crowded func(rank int) bool, mostFrames int) {
+	w := running(t, setup{nodes: 111, hosts: 111, rate: 1000, crowded: crowded})
 	w.run(2 * time.Second)
 	sent := w.streamsFrom()
 	w.run(3 * time.Second)
 	for _, n := range w.all[1:11] {
-		// 67 waves to its children, and about 40 frames up.
-		atMost(t, fmt.Sprint("frames a second from rank ", n.rank), sent[n.rank]/3, 115)
+		// 67 long waves to its children or 170 short ones, and up to 40 frames up.
+		atMost(t, fmt.Sprint("frames a second from rank ", n.rank), sent[n.rank]/3, mostFrames)
 	}
 }
 
 func TestABurstSpreadsNoSlowerThanSteadyLoad(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 30, rate: 1000, crowded: everyRank})
+	checkBurstSpreads(t, everyRank, 140*time.Millisecond)
+	checkBurstSpreads(t, nil, 75*time.Millisecond)
+}
+
+func checkBurstSpreads(t *testing.T, crowded func(rank int) bool, within time.Duration) {
+	w := running(t, setup{nodes: 30, rate: 1000, crowded: crowded})
 	for _, n := range w.all {
 		n.perBlock = 30 * time.Microsecond
 	}
@@ -58,7 +68,7 @@ func TestABurstSpreadsNoSlowerThanSteadyLoad(t *testing.T) {
 	w.rate = 4000
 	w.after(time.Second, func() { w.rate = 0 })
 	spread, _ := w.measure(time.Second)
-	atMost(t, "p99 to spread", spread, 140*time.Millisecond)
+	atMost(t, "p99 to spread", spread, within)
 }
 
 func TestADeepTreeSpreadsWithinAWaveAndAPush(t *testing.T) {
@@ -145,7 +155,12 @@ func TestASlowChildSkipsAFloodAndPullsIt(t *testing.T) {
 
 func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 21, hosts: 21, rate: 1000, crowded: everyRank})
+	checkLateWaves(t, everyRank, 38)
+	checkLateWaves(t, nil, 106)
+}
+
+func checkLateWaves(t *testing.T, crowded func(rank int) bool, mostWaves int) {
+	w := running(t, setup{nodes: 21, hosts: 21, rate: 1000, crowded: crowded})
 	w.delay = func(from, _ int) time.Duration {
 		if from == 0 {
 			return w.upTo(40 * time.Millisecond)
@@ -160,7 +175,7 @@ func TestAWaveThatIsALittleLateIsWaitedFor(t *testing.T) {
 		return message
 	}
 	w.run(6 * time.Second)
-	atMost(t, "waves passed on in 6 s", waves, 38)
+	atMost(t, "waves passed on in 6 s", waves, mostWaves)
 }
 
 func TestAnIdleLeafWakesOnlyForItsUplinks(t *testing.T) {

@@ -131,7 +131,12 @@ func TestConfirmsShareAFlush(t *testing.T) {
 
 func TestAFewKeepersFlushInGroups(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 60, hosts: 60, crowded: everyRank})
+	checkGroupedFlushes(t, everyRank, 0.6)
+	checkGroupedFlushes(t, nil, 0.85)
+}
+
+func checkGroupedFlushes(t *testing.T, crowded func(rank int) bool, mostFlushes float64) {
+	w := running(t, setup{nodes: 60, hosts: 60, crowded: crowded})
 	w.run(5 * time.Second)
 	var answers []*int
 	for _, n := range w.all {
@@ -148,7 +153,7 @@ func TestAFewKeepersFlushInGroups(t *testing.T) {
 		}
 	}
 	atMost(t, "nodes that answered for a twentieth of the claims", busy, 1)
-	atMost(t, "flushes for each claim, beside its publisher's", float64(flushes)/float64(len(w.claims)), 0.6)
+	atMost(t, "flushes for each claim, beside its publisher's", float64(flushes)/float64(len(w.claims)), mostFlushes)
 }
 
 func TestASpareThatIsNoLongerNeededIsDropped(t *testing.T) {

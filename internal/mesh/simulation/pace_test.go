@@ -103,3 +103,17 @@ func TestACrowdedLabWaitsLongerForItsFirstTree(t *testing.T) {
 	w.run(2 * time.Second)
 	atMost(t, "requests for claims", wants, 0)
 }
+
+// The other random faults meet only short waves.
+func TestRandomFaultsInACrowdedLab(t *testing.T) {
+	t.Parallel()
+	for name, crowded := range map[string]func(int) bool{"all": everyRank, "half, so that faults change the pace": func(rank int) bool { return rank%2 == 0 }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: 24, hosts: 24, rate: 250, crowded: crowded})
+			w.randomFaults(20 * time.Second)
+			w.converge(60 * time.Second)
+			w.within(60*time.Second, "one tree", w.oneTree)
+		})
+	}
+}

@@ -111,8 +111,13 @@ func TestANodeWhoseNetworkFlapsRefusesNothing(t *testing.T) {
 // A node's equal part of the lab's burst is two claims, here as in any larger lab.
 func TestABurstFromAnIdleNodeOfALargeLabIsTakenQuickly(t *testing.T) {
 	t.Parallel()
+	checkBurstIsTaken(t, everyRank)
+	checkBurstIsTaken(t, nil)
+}
+
+func checkBurstIsTaken(t *testing.T, crowded func(rank int) bool) {
 	for _, others := range []int{0, 300} {
-		w := running(t, setup{nodes: 128, rate: others, crowded: everyRank})
+		w := running(t, setup{nodes: 128, rate: others, crowded: crowded})
 		w.citesHeld = true
 		w.run(2 * time.Second)
 		n, taken := w.all[70], 0
