@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -164,7 +165,36 @@ func (l *Log) MendDictionaries(report func(problem string)) error {
 			return err
 		}
 	}
-	return nil
+	names, err := l.fs.List(l.dir)
+	for _, name := range names {
+		suffix := filepath.Ext(name)
+		id, _ := hex.DecodeString(strings.TrimSuffix(name, suffix))
+		if err == nil && len(id) == len(pack.DictionaryID{}) && slices.Contains(dictionarySuffixes[:], suffix) && !slices.Contains(ids, pack.DictionaryID(id)) {
+			err = l.mendUnused(pack.DictionaryID(id), filepath.Join(l.dir, name), report)
+		}
+	}
+	return err
+}
+
+// mendUnused looks at a file of a dictionary that no frame has needed. If it is damaged and has no sound copy, it is deleted.
+func (l *Log) mendUnused(id pack.DictionaryID, path string, report func(problem string)) error {
+	if stored, _ := disk.ReadFile(l.fs, path); pack.IDOf(stored) == id {
+		return nil
+	}
+	report(path + " is damaged")
+	l.mu.Lock() // or an Append might begin to use it
+	defer l.mu.Unlock()
+	all := l.dictionaries
+	all.saving.Lock()
+	defer all.saving.Unlock()
+	d, err := all.get(id)
+	if d != nil {
+		return all.write(d, func(string) {})
+	} else if err != nil || slices.Contains(l.neededDictionaries(), id) {
+		return err
+	}
+	all.saved.Delete(id)
+	return l.fs.Remove(path)
 }
 
 // leastUse is the bytes of frames that are worth an old dictionary's room and memory.

@@ -268,6 +268,28 @@ func TestABadPageCostsOnlyTheFramesOnItAndTheErrorSaysWhich(t *testing.T) {
 	}
 }
 
+func TestDamageToADictionaryThatNoFrameNeedsYetIsFoundAndMended(t *testing.T) {
+	for damaged := range len(dictionarySuffixes) + 1 {
+		fs := disktest.New()
+		must(t, open(t, fs).PutDictionary(peerDictionary()))
+		for _, path := range fs.Files("log")[:damaged] {
+			must(t, fs.FlipBit(path, 4000))
+		}
+		if damaged == 0 { // a crash may come between the two
+			must(t, fs.Remove(fs.Files("log")[1]))
+		}
+		l, reports := open(t, fs), 0
+		must(t, l.MendDictionaries(func(string) { reports++ }))
+		if reports != damaged {
+			t.Errorf("%d reports of %d damaged files", reports, damaged)
+		}
+		must(t, l.MendDictionaries(func(problem string) { t.Error("once mended, ", problem) }))
+		l.StartPacking()
+		records := writeClaims(t, l, 1, 30, peerDictionary())
+		wantRecords(t, open(t, fs.Crash(nil)), records)
+	}
+}
+
 func TestDroppedTextLeavesTheFramesAndTheDictionaries(t *testing.T) {
 	const secret = "the password of the build farm is in the drawer"
 	fs := disktest.New()

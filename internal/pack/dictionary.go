@@ -31,6 +31,12 @@ var firstRepeats = [3]uint32{1, 4, 8}
 // DictionaryID is the start of the SHA-256 of a dictionary's Bytes. Zero stands for no dictionary.
 type DictionaryID [16]byte
 
+// IDOf returns the id of the dictionary that has some Bytes.
+func IDOf(stored []byte) DictionaryID {
+	sum := sha256.Sum256(stored)
+	return DictionaryID(sum[:])
+}
+
 // IsZero reports whether the id stands for no dictionary.
 func (id DictionaryID) IsZero() bool { return id == DictionaryID{} }
 
@@ -72,8 +78,7 @@ func ParseDictionary(stored []byte) (*Dictionary, error) {
 		return nil, ErrMalformed
 	}
 	c.known = slices.Grow(c.known, stride)
-	sum := sha256.Sum256(stored)
-	d := &Dictionary{id: DictionaryID(sum[:]), stored: slices.Clone(stored), content: c}
+	d := &Dictionary{id: IDOf(stored), stored: slices.Clone(stored), content: c}
 	d.huffmanTable.read(c.huffman)
 	for kind := range d.states {
 		d.states[kind].fill(kind, c.distributions[kind])
