@@ -108,7 +108,7 @@ type finding struct {
 	pinnedOn     atomic.Pointer[string] // a node that held enough of it for that, and kept its disk
 	listedOpen   atomic.Int32           // times in its list of the open ones
 	listedJoined atomic.Int32           // and in its joined list
-	ends         []*finding             // of a link: the findings of both its subjects
+	ends         []*finding             // that can need it: a link's subjects' findings, and the links of its subjects that could hold
 	listed       atomic.Int32           // times in the audit's list of all findings
 }
 
@@ -319,6 +319,12 @@ func (m *model) link(clockError time.Duration) {
 	for subject, links := range m.links {
 		for _, link := range links {
 			link.ends = append(link.ends, m.bySubject[subject]...)
+			if !onTwoNodes(where(link.claims, (*claim).states)) {
+				continue
+			}
+			for _, f := range slices.Concat(links, m.bySubject[subject]) {
+				f.ends = append(f.ends, link)
+			}
 		}
 	}
 	m.learnExpiry(history.Time(clockError.Microseconds()))

@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// The claims that can need a claim are those above it, those of its finding or its link's subjects, and the same for each of them. A node
+// The claims that can need a claim are those above it, those of its finding or its group, and the same for each of them. A node
 // that has collected it may take it again if one of those has reached the node since, or a record of the authority's
 // bears on one. It may also take it from a peer that keeps it for lack of one which would release it.
 

@@ -117,20 +117,29 @@ func (m *Marking) workFar(claims Claims) error {
 	}
 	finding := f.due.Max()
 	f.due.Remove(finding)
-	return m.keepReasons(claims, finding, func(reasons *counting.Reasons) {
+	return m.keepReasons(claims, finding, m.allReasons(f.live.Contains(finding)))
+}
+
+// allReasons names all that a finding needs of which some claim stays.
+func (m *Marking) allReasons(live bool) func(*counting.Reasons) {
+	return func(reasons *counting.Reasons) {
 		reasons.OfAll(func(seq uint64) bool { return !m.Doomed.Contains(seq) })
 		reasons.Withdrawn(mostOfAVoid)
 		reasons.Resolve()
-		if f.live.Contains(finding) {
-			reasons.Witnesses(f.Witnesses)
+		if live {
+			reasons.Witnesses(m.far.Witnesses)
 		}
-	})
+	}
 }
 
 // keepReasons keeps the claims of a finding that fn has named.
 func (m *Marking) keepReasons(claims Claims, finding uint64, fn func(*counting.Reasons)) error {
+	return m.keepReasonsIn(claims, func(with func(*counting.Reckoning, counting.Facts)) error { return claims.Reckon(finding, with) }, fn)
+}
+
+func (m *Marking) keepReasonsIn(claims Claims, reckon func(func(*counting.Reckoning, counting.Facts)) error, fn func(*counting.Reasons)) error {
 	var named []uint64
-	err := claims.Reckon(finding, func(r *counting.Reckoning, facts counting.Facts) {
+	err := reckon(func(r *counting.Reckoning, facts counting.Facts) {
 		r.WithReasons(facts, m.far.Horizon, func(seq uint64) {
 			if m.Doomed.Contains(seq) {
 				named = append(named, seq)

@@ -112,6 +112,11 @@ func (m *Marking) workLinks(claims Claims) error {
 		return err
 	}
 	l.waits.Remove(link.Finding)
+	return m.keepWitnesses(claims, link.Finding)
+}
+
+func (m *Marking) keepWitnesses(claims Claims, link uint64) error {
+	doomed, err := m.doomedWitnesses(claims, link)
 	for i := 0; i < len(doomed) && err == nil; i++ {
 		err = m.Keep(claims, doomed[i])
 	}

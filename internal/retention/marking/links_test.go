@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -35,6 +36,12 @@ func (d *disk) EachAbout(subject string, fn func(uint64) bool) error {
 func (d *disk) TopicOfRow(r *tally.Row) (tally.Topic, error) {
 	return tally.TopicOfSubject(fmt.Sprint(d.log[r.Seq].finding)), nil
 }
+
+// Each has a verdict of its own too, so none are joined. The store's tests have those that are.
+func (d *disk) Linked(uint64) (bool, error)                                            { return false, nil }
+func (d *disk) Joined(uint64) (members, links []uint64, err error)                     { return nil, nil, nil }
+func (d *disk) JoinedBy(uint64) (findings, links []uint64, err error)                  { return nil, nil, nil }
+func (d *disk) ReckonJoined([]uint64, func(*counting.Reckoning, counting.Facts)) error { return nil }
 
 func (r records) linkHolds(link []*block) bool {
 	nodes, curated := map[string]bool{}, false

@@ -16,6 +16,7 @@ import (
 // at, and the finding, whose number does not change and is above none of its claims' seqs.
 type Claims interface {
 	Linking
+	Joining
 	// Claims returns a seq above every claim's.
 	Claims() uint64
 	// EachBack calls fn for the claims, last first, until it returns false. It may pass over one whose
@@ -55,7 +56,8 @@ type Claims interface {
 //   - the deciders of a finding of which any claim stays;
 //   - the witnesses of a link that holds, if a claim about either of its subjects stays.
 //
-// Far says what differs for the oldest. Call Start, and then Follow with each later moment. What is Doomed only shrinks.
+// Joined findings are also judged as one, and keep all their group's links. Far says what differs for the oldest.
+// Call Start, and then Follow with each later moment. What is Doomed only shrinks.
 type Marking struct {
 	keepCount int
 	old       *seqset.Set
@@ -76,8 +78,9 @@ type Marking struct {
 	keyed       seqset.Set
 	withdrawals uint64
 
-	far   far
-	links links
+	far    far
+	links  links
+	groups groups
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
@@ -105,7 +108,10 @@ func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCoun
 	if err := m.startFar(ctx, claims); err != nil {
 		return m, err
 	}
-	return m, m.startLinks(ctx, claims)
+	if err := m.startLinks(ctx, claims); err != nil {
+		return m, err
+	}
+	return m, m.startGroups(ctx, claims)
 }
 
 // keepPinnedRelays is needed since the sweep passes the relays of a finding before it proves to be pinned.
@@ -130,6 +136,9 @@ func (m *Marking) reprieve(seq uint64) bool {
 	}
 	if doomed && len(m.links.old) > 0 {
 		m.links.kept = append(m.links.kept, seq)
+	}
+	if doomed && m.groups.started {
+		m.groups.kept = append(m.groups.kept, seq)
 	}
 	return doomed
 }
@@ -173,12 +182,12 @@ func (m *Marking) keepParents(claims Claims, seq uint64) (err error) {
 // Follow keeps what the claims that have come since need, and finishes all work. Call Reconsider first
 // if the records have changed. If the context ends first, a later call carries on.
 func (m *Marking) Follow(ctx context.Context, claims Claims) error {
-	if m.Doomed.Len() == 0 && m.pinned.Len() == 0 {
+	if m.Doomed.Len() == 0 && m.pinned.Len() == 0 && m.groups.joining.Len() == 0 {
 		return nil
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
 		m.end = c.Seq + 1
-		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.links.greet(claims, c), m.pinShaken(claims, c))
+		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.links.greet(claims, c), m.heedJoined(claims, c), m.pinShaken(claims, c))
 	})
 	for err == nil && m.unchecked.Len() > 0 {
 		finding := m.unchecked.Max()
@@ -190,6 +199,9 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	}
 	if err == nil {
 		err = m.heedLateVoids(ctx, claims)
+	}
+	if err == nil && !m.groups.started {
+		err = m.startGroups(ctx, claims)
 	}
 	if err != nil {
 		return err
@@ -205,19 +217,22 @@ func (m *Marking) KeepsTooMuch() bool { return m.fallen }
 func (m *Marking) Reconsider() {
 	m.unchecked, m.far.due = *m.several.Clone(), *m.far.staying.Clone()
 	m.links.reconsider()
+	m.groups.started = false
 }
 
 // finishWork applies every rule by which one claim keeps another, until they keep no more.
 func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {
-	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0 || m.far.hasWork() || m.links.hasWork()) {
+	for err == nil && (len(m.children) > 0 || len(m.undecided) > 0 || m.far.hasWork() || m.links.hasWork() || m.groups.hasWork()) {
 		if last := len(m.children) - 1; last >= 0 {
 			seq := m.children[last]
 			m.children = m.children[:last]
 			err = m.keepParents(claims, seq)
 		} else if len(m.undecided) == 0 && m.far.hasWork() {
 			err = m.workFar(claims)
-		} else if len(m.undecided) == 0 {
+		} else if len(m.undecided) == 0 && m.links.hasWork() {
 			err = m.workLinks(claims)
+		} else if len(m.undecided) == 0 {
+			err = m.workGroups(claims)
 		} else {
 			finding := m.undecided[len(m.undecided)-1]
 			m.undecided = m.undecided[:len(m.undecided)-1]
@@ -260,6 +275,7 @@ func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
 	slices.Sort(shaken)
 	for _, finding := range slices.Compact(shaken) {
 		m.far.shake(finding)
+		err = cmp.Or(err, m.groups.shake(claims, finding))
 		if err == nil && finding <= m.lastOld {
 			err = m.pinIfCounted(claims, finding)
 		}
@@ -284,6 +300,10 @@ func (m *Marking) pin(claims Claims, finding uint64) error {
 	if !m.pinned.Add(finding) {
 		return nil
 	}
+	return m.keepWhole(claims, finding)
+}
+
+func (m *Marking) keepWhole(claims Claims, finding uint64) error {
 	return claims.EachInFinding(finding, 0, func(c *tally.Row) bool {
 		m.keepPinned(c)
 		return true

@@ -1,0 +1,66 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"tallowreach.example/echomem/internal/counting"
+)
+
+// Linked is the View's.
+func (s *Survey) Linked(finding uint64) (bool, error) { return s.v.Linked(finding) }
+
+// Joined returns the findings that are joined with one, itself included and in order of number, and their group's links.
+func (s *Survey) Joined(finding uint64) (members, links []uint64, err error) {
+	var f Finding
+	joint, _, err := s.v.Joining().describe(&f, finding)
+	if joint == nil {
+		return nil, nil, err
+	}
+	for _, p := range slices.SortedFunc(slices.Values(joint.parts), byNumber) {
+		members = append(members, p.Number)
+	}
+	group, err := s.v.Joining().GroupOf(f.Subject)
+	if err != nil {
+		return nil, nil, err
+	}
+	return members, group.Links, nil
+}
+
+// JoinedBy returns the findings of a link's group, and its links. It returns none of a finding that is no link, or does not hold.
+func (s *Survey) JoinedBy(link uint64) (findings, links []uint64, err error) {
+	var f Finding
+	if _, _, err := s.v.Joining().describe(&f, link); err != nil || f.SameAs == "" {
+		return nil, nil, err
+	}
+	group, err := s.v.Joining().GroupOf(f.Subject)
+	if err != nil || group.TooMany || !slices.Contains(group.Links, link) {
+		return nil, nil, err
+	}
+	for _, subject := range group.Subjects {
+		err = cmp.Or(err, s.EachAbout(subject, func(finding uint64) bool {
+			findings = append(findings, finding)
+			return true
+		}))
+	}
+	return findings, group.Links, err
+}
+
+// ReckonJoined is Reckon for the members that Joined gave, taken as one finding.
+func (s *Survey) ReckonJoined(members []uint64, fn func(*counting.Reckoning, counting.Facts)) error {
+	v, parts := s.v, make([]part, len(members))
+	for i, finding := range members {
+		stage, err := v.Latest(finding)
+		if err != nil {
+			return err
+		}
+		parts[i].Stage = &stage
+	}
+	return v.withJointDossier(parts, func(d *Dossier) error {
+		r, err := d.reckon(v, &Stage{End: v.Head.Claims}, d.below(v.Head.Claims), v.Census, true)
+		if err == nil {
+			fn(r.Reckoning, d.facts(v, r, v.Census, &err))
+		}
+		return err
+	})
+}

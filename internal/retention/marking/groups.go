@@ -1,0 +1,165 @@
+package marking
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// Joining is what a marking needs to know of joined findings.
+type Joining interface {
+	// Linked is true of every link that holds, and of the findings of its subjects.
+	Linked(finding uint64) (bool, error)
+	// Joined returns the findings that are joined with one, itself included, and the links of their group. It may be joined with none.
+	Joined(finding uint64) (members, links []uint64, err error)
+	// JoinedBy returns the findings and the links of a link's group, if it is one that holds.
+	JoinedBy(link uint64) (findings, links []uint64, err error)
+	// ReckonJoined is Reckon for members, taken as one finding.
+	ReckonJoined(members []uint64, fn func(*counting.Reckoning, counting.Facts)) error
+}
+
+// groups keeps of joined findings what the other rules would keep if they were one, and the links that make them so.
+type groups struct {
+	started bool
+	// Of the noted members, the staying have a claim that stays, the live one that is not far, and the retracted a young retraction.
+	noted, staying, live, retracted seqset.Set
+	// whole has those that were kept whole, and joining the links that were kept for any of them.
+	whole, joining seqset.Set
+
+	// The work that is left: claims that have just been kept, and findings whose groups are to be judged.
+	kept []uint64
+	due  seqset.Set
+}
+
+// startGroups is called once the other rules have kept all that they do, and again when the records change.
+func (m *Marking) startGroups(ctx context.Context, claims Claims) error {
+	err := each(ctx, claims.EachBackedLink, func(link tally.Link) error {
+		m.groups.due.Add(link.Finding)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	m.groups.started, m.groups.noted = true, seqset.Set{}
+	return m.finishWork(ctx, claims)
+}
+
+// heedJoined takes a claim that stays.
+func (m *Marking) heedJoined(claims Claims, c *tally.Row) error {
+	m.noteIfStaying(c)
+	m.fallen = m.fallen || c.Role == counting.Retraction && m.groups.joining.Contains(c.Finding)
+	return m.groups.shake(claims, c.Finding)
+}
+
+// shake notes that a finding has changed.
+func (g *groups) shake(claims Claims, finding uint64) error {
+	linked, err := claims.Linked(finding)
+	if linked {
+		g.due.Add(finding)
+	}
+	return err
+}
+
+func (g *groups) hasWork() bool { return len(g.kept) > 0 || g.due.Len() > 0 }
+
+// workGroups does one piece of the work that is left.
+func (m *Marking) workGroups(claims Claims) error {
+	g := &m.groups
+	if last := len(g.kept) - 1; last >= 0 {
+		c, err := claims.Row(g.kept[last])
+		g.kept = g.kept[:last]
+		if err != nil {
+			return err
+		}
+		return m.heedJoined(claims, &c)
+	}
+	finding := g.due.Max()
+	g.due.Remove(finding)
+	members, links, err := claims.Joined(finding)
+	if err != nil {
+		return err
+	} else if members != nil {
+		return m.judgeJoined(claims, members, links)
+	}
+	findings, links, err := claims.JoinedBy(finding)
+	for _, link := range links {
+		g.due.Remove(link)
+	}
+	for _, finding := range findings {
+		g.due.Add(finding)
+	}
+	return err
+}
+
+func (m *Marking) judgeJoined(claims Claims, members, links []uint64) (err error) {
+	g := &m.groups
+	for _, finding := range members {
+		g.due.Remove(finding)
+		err = cmp.Or(err, m.noteWhatStays(claims, finding))
+	}
+	err = cmp.Or(err, m.keepWholeIfCounted(claims, members))
+	if err != nil || !slices.ContainsFunc(members, g.staying.Contains) {
+		return err
+	}
+	for _, finding := range members {
+		if finding <= m.lastOld && m.settled.Add(finding) {
+			m.undecided = append(m.undecided, finding)
+		}
+	}
+	for _, link := range links {
+		g.joining.Add(link)
+		err = cmp.Or(err, m.keepWitnesses(claims, link))
+	}
+	if err != nil || !slices.ContainsFunc(members, m.far.losing.Contains) {
+		return err
+	}
+	reckon := func(fn func(*counting.Reckoning, counting.Facts)) error { return claims.ReckonJoined(members, fn) }
+	return m.keepReasonsIn(claims, reckon, m.allReasons(slices.ContainsFunc(members, g.live.Contains)))
+}
+
+// noteWhatStays goes over a member's claims once. After that, heedJoined is told of each.
+func (m *Marking) noteWhatStays(claims Claims, finding uint64) error {
+	if !m.groups.noted.Add(finding) {
+		return nil
+	}
+	return claims.EachInFinding(finding, 0, func(c *tally.Row) bool {
+		m.noteIfStaying(c)
+		return true
+	})
+}
+
+func (m *Marking) noteIfStaying(c *tally.Row) {
+	g := &m.groups
+	if !g.noted.Contains(c.Finding) || m.Doomed.Contains(c.Seq) {
+		return
+	}
+	g.staying.Add(c.Finding)
+	if !m.far.Claims.Contains(c.Seq) {
+		g.live.Add(c.Finding)
+	}
+	if c.Role == counting.Retraction && !m.old.Contains(c.Seq) {
+		g.retracted.Add(c.Finding)
+	}
+}
+
+// keepWholeIfCounted goes by the joined count, and by young retractions as for a lone finding.
+func (m *Marking) keepWholeIfCounted(claims Claims, members []uint64) (err error) {
+	g := &m.groups
+	loose := slices.DeleteFunc(slices.Clone(members), func(finding uint64) bool { return finding > m.lastOld || g.whole.Contains(finding) })
+	if m.keepCount == 0 || len(loose) == 0 {
+		return nil
+	}
+	counted := slices.ContainsFunc(members, g.retracted.Contains)
+	if !counted {
+		err = claims.ReckonJoined(members, func(r *counting.Reckoning, _ counting.Facts) { counted = len(r.Witnesses()) >= m.keepCount })
+	}
+	for i := 0; counted && i < len(loose) && err == nil; i++ {
+		g.whole.Add(loose[i])
+		err = m.keepWhole(claims, loose[i])
+	}
+	return err
+}
