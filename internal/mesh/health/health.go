@@ -67,7 +67,7 @@ type Table struct {
 	// greeted holds what each link's Hello stood for.
 	greeted map[*links.Link]greeting
 
-	startedAt, reviewedAt, reportedAt, visitedAt time.Duration
+	startedAt, reviewedAt, reportedAt, noticedAt, visitedAt time.Duration
 	// seekAt is when it next looks for a node that is awaited, or 0 while none is.
 	seekAt    time.Duration
 	wasReady  bool
@@ -208,9 +208,7 @@ func (t *Table) reportChanges() {
 	state, why := t.ownState()
 	next.State, next.Why, next.Warnings = uint8(state), why, t.warnings.List()
 	next.Full = t.config.Full()
-	if t.notice != nil {
-		next.Notice = t.notice(t.config.Clocks.Dating())
-	}
+	next.Notice = t.nextNotice()
 	changed := next.State != t.own.State || next.Full != t.own.Full || next.Why != t.own.Why || len(next.Warnings) != len(t.own.Warnings)
 	reworded := !slices.Equal(next.Warnings, t.own.Warnings) &&
 		t.links.Now() >= t.reportedAt+rewordPerNode*time.Duration(t.links.Roster().Len())
