@@ -35,9 +35,11 @@ func findBrowser(t testing.TB) string {
 	return ""
 }
 
-// openPage loads the page. The test fails if its script throws or breaks the
+func openPage(t testing.TB, n *node) *tab { return openURL(t, n.URL) }
+
+// openURL loads the page. The test fails if its script throws or breaks the
 // content security policy.
-func openPage(t testing.TB, n *node) *tab {
+func openURL(t testing.TB, url string) *tab {
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.ExecPath(findBrowser(t)),
 		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
@@ -54,7 +56,7 @@ func openPage(t testing.TB, n *node) *tab {
 	}()
 	t.Cleanup(func() { closeTab(); stopBrowser(); <-done })
 	b := &tab{t, ctx}
-	b.do(chromedp.Navigate(n.URL))
+	b.do(chromedp.Navigate(url))
 	return b
 }
 
