@@ -21,9 +21,10 @@ func (o *oracle) workFor(agent string, filter next.Filter) map[claim.FindingID]F
 			subjects[subject], stated[m.Finding()] = subjects[subject] || m.Verdict != "", true
 		}
 	}
+	lacks := func(f *Finding) bool { return f.OpenCount > 0 && f.OpenCount < filter.Want }
 	work := map[claim.FindingID]Finding{}
 	for id, f := range o.findings {
-		if f.SameAs == "" && f.OpenCount > 0 && f.OpenCount < filter.Want && !stated[id] && !subjects[claim.NormalSubject(f.Subject)] &&
+		if f.SameAs == "" && lacks(&f.Finding) && lacks(f.Joined()) && !stated[id] && !subjects[claim.NormalSubject(f.Subject)] &&
 			f.matches(FindingQuery{Prefix: filter.Prefix, Verdict: filter.Verdict}) {
 			work[id] = f.Finding
 		}
@@ -45,17 +46,26 @@ func (w *world) checkNext(s *Store, o *oracle) {
 
 func TestWorkFollowsEachChangeOfACount(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		w := newWorld(t, seed, 4)
-		s := w.open(disktest.New())
-		for range 40 {
-			ingest(t, s, w.grow(3)...)
-			if w.rng.IntN(20) == 0 {
-				w.withdraw()
-				s.SignersChanged()
-			}
-			w.checkNext(s, w.oracle(w.claims))
-		}
+		newWorld(t, seed, 4).growAndCheckNext()
 	})
+}
+
+func TestWorkGoesByJoinedCountsToo(t *testing.T) {
+	someSeeds(t, func(t *testing.T, seed uint64) {
+		newWorld(t, seed, 4).withLinks().growAndCheckNext()
+	})
+}
+
+func (w *world) growAndCheckNext() {
+	s := w.open(disktest.New())
+	for range 40 {
+		ingest(w.t, s, w.grow(3)...)
+		if w.rng.IntN(20) == 0 {
+			w.withdraw()
+			s.SignersChanged()
+		}
+		w.checkNext(s, w.oracle(w.claims))
+	}
 }
 
 func TestAConclusionThatLosesItsRootNeedsAWitnessAgain(t *testing.T) {

@@ -22,8 +22,8 @@ type backlog struct {
 	// Invariant: among the claims below followed, maybe has every finding from floor up that the filter selects.
 	maybe           *seqset.Set
 	floor, followed uint64
-	// That holds under this edition of the census, and while so many claims have been dropped.
-	edition, dropped uint64
+	// That holds under this edition of the census, while so many claims have been dropped, and while no link changes.
+	edition, dropped, linksSettled uint64
 
 	candidates map[uint64]*candidate // some of maybe
 	agents     map[uint64]*agent     // by the hash of the name
@@ -71,14 +71,20 @@ func (b *backlog) agent(hash uint64) *agent {
 }
 
 // follow heeds the claims that have come since it last did, unless it costs less to start again.
-func (b *backlog) follow(v *query.View) (err error) {
-	if b.edition != v.Tally.Edition || b.dropped != v.Dropped || v.Head.Claims-b.followed > max(fewClaims, b.followed-b.floor) {
+func (b *backlog) follow(v *query.View) error {
+	settled, err := v.Index.LinksSettled(v.Head.Claims)
+	if err != nil {
+		return err
+	}
+	stale := b.edition != v.Tally.Edition || b.dropped != v.Dropped || b.linksSettled != settled
+	if stale || v.Head.Claims-b.followed > max(fewClaims, b.followed-b.floor) {
+		b.linksSettled = settled
 		b.restart(v)
 	}
-	started := false
+	started, regrouped := false, new(seqset.Set)
 	scanErr := v.Index.EachRow(b.followed, v.Head.Claims, func(r *tally.Row) bool {
 		started = started || r.Starts()
-		err = b.heed(v, r)
+		err = cmp.Or(b.heed(v, r), b.doubtGroup(v, r, regrouped))
 		return err == nil
 	})
 	if err = cmp.Or(err, scanErr); err == nil && started {
@@ -106,6 +112,22 @@ func (b *backlog) heed(v *query.View, r *tally.Row) error {
 	}
 	shaken, err := v.ShakenBy(r)
 	for _, finding := range shaken {
+		b.doubt(finding)
+	}
+	return err
+}
+
+// doubtGroup doubts the findings that are joined with a claim's, unless it has done so.
+func (b *backlog) doubtGroup(v *query.View, r *tally.Row, done *seqset.Set) error {
+	if r.Role == counting.Bystander {
+		return nil
+	}
+	linked, err := v.Linked(r.Finding)
+	if !linked || !done.Add(r.Finding) {
+		return err
+	}
+	members, _, err := v.Joining().AppendMembers(nil, r.Finding)
+	for _, finding := range members {
 		b.doubt(finding)
 	}
 	return err
@@ -164,7 +186,7 @@ func (b *backlog) examine(v *query.View, finding uint64) (*candidate, error) {
 		c = &candidate{finding: finding, key: binary.BigEndian.Uint32(f.ID[:])}
 		b.candidates[finding] = c
 	}
-	c.need = b.want - f.OpenCount
+	c.need = b.want - f.Joined().OpenCount
 	return c, nil
 }
 
@@ -173,12 +195,18 @@ func (b *backlog) selects(v *query.View, finding uint64) (f query.Finding, selec
 	if err != nil || s.Dead {
 		return f, false, err
 	}
-	if f, err = v.Numbers(&s, v.Census, false); err != nil || f.OpenCount == 0 || f.OpenCount >= b.want {
+	if f, err = v.Numbers(&s, v.Census, false); err != nil || !b.lacks(&f) {
 		return f, false, err
 	}
 	err = v.Describe(&f, finding)
-	return f, b.wording.Matches(&f), err
+	if err != nil || !b.wording.Matches(&f) {
+		return f, false, err
+	}
+	err = v.JoinAt(&f, v.Head.Claims, v.Census)
+	return f, b.lacks(f.Joined()), err
 }
+
+func (b *backlog) lacks(f *query.Finding) bool { return f.OpenCount > 0 && f.OpenCount < b.want }
 
 // judged reports whether an agent has a verdict on a candidate's subject.
 func (b *backlog) judged(v *query.View, c *candidate, hash uint64) (bool, error) {
