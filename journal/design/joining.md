@@ -83,6 +83,6 @@ A ranking first went over all linked findings for each band of counts, and the l
 - Joined watches do not share their work on linked subjects, so a crowd of them on one busy group costs each the time above.
 - A link names subjects in today's spelling, so it cannot reach a finding that an early release spelt otherwise.
 - On a node that does not know when it accepted a group's claims, `watch --from now --joined` takes the group for new. That adds a page, and misses none.
-- `next` and `--keep-count` go by a finding's own count.
+- `next` and `--keep-count` went by a finding's own count, until [a test of the loop](../bugs/1780-expiry-reopened-and-lost-joined-bugs.md).
 
 Topic: Counting

@@ -66,6 +66,6 @@ Medians in ms, on one core of a busy machine. The large store has 20 million cla
 A filter's first call took 5 to 10 ms there, and 18 and 47 ms with prefixes that few recent findings had. The agent that had itself reported all 300,000 took 1.2 s, and then 40 ms a call.
 At first every call checked each finding that was left to another agent, to count `waiting`: 65 ms for a list of 100, with up to 3,000 offers out. It now counts only for a short answer, and up to 50: 8 ms.
 
-A finding with no standing witness is not offered: it was retracted, or is somebody's summary. The traffic of notices in a lab of hundreds of nodes has not been measured.
+A finding with no standing witness is not offered: it was retracted, or is somebody's summary. The traffic of notices was [measured and bounded later](../bugs/1780-expiry-reopened-and-lost-joined-bugs.md).
 
 Topic: Importers, agents and the page
