@@ -738,3 +738,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1651. `verify` passes over a dictionary that no claim needs yet](bugs/1651-verify-passes-over-an-unused-dictionary.md)
 - [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)
 - [1820. Fast claims make a disk with room seem full](bugs/1820-fast-claims-pass-for-a-full-disk.md)
+
+### Reviews and whole-lab checks
+
+- [Expiry reopened and lost joined bugs](bugs/1780-expiry-reopened-and-lost-joined-bugs.md)

@@ -99,9 +99,8 @@ func (f *far) hasWork() bool { return len(f.kept) > 0 || f.due.Len() > 0 || len(
 // workFar does one piece of the work that is left.
 func (m *Marking) workFar(claims Claims) error {
 	f := &m.far
-	if last := len(f.kept) - 1; last >= 0 {
-		c, err := claims.Row(f.kept[last])
-		f.kept = f.kept[:last]
+	if len(f.kept) > 0 {
+		c, err := claims.Row(pop(&f.kept))
 		f.heed(claims, &c, f.Claims.Contains(c.Seq))
 		return err
 	}

@@ -69,9 +69,8 @@ func (g *groups) hasWork() bool { return len(g.kept) > 0 || g.due.Len() > 0 }
 // workGroups does one piece of the work that is left.
 func (m *Marking) workGroups(claims Claims) error {
 	g := &m.groups
-	if last := len(g.kept) - 1; last >= 0 {
-		c, err := claims.Row(g.kept[last])
-		g.kept = g.kept[:last]
+	if len(g.kept) > 0 {
+		c, err := claims.Row(pop(&g.kept))
 		if err != nil {
 			return err
 		}

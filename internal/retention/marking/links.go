@@ -89,9 +89,8 @@ func (l *links) hasWork() bool { return len(l.kept) > 0 || l.due.Len() > 0 }
 // workLinks does one piece of the work that is left.
 func (m *Marking) workLinks(claims Claims) error {
 	l := &m.links
-	if last := len(l.kept) - 1; last >= 0 {
-		c, err := claims.Row(l.kept[last])
-		l.kept = l.kept[:last]
+	if len(l.kept) > 0 {
+		c, err := claims.Row(pop(&l.kept))
 		if err != nil {
 			return err
 		}

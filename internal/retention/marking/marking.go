@@ -156,6 +156,12 @@ func each[T any](ctx context.Context, list func(func(T) bool) error, fn func(T) 
 	return cmp.Or(err, listErr)
 }
 
+func pop(stack *[]uint64) (top uint64) {
+	last := len(*stack) - 1
+	top, *stack = (*stack)[last], (*stack)[:last]
+	return top
+}
+
 // Keep makes a claim stay, and all that it needs by the end of the next Follow.
 func (m *Marking) Keep(claims Claims, seq uint64) error {
 	if !m.reprieve(seq) || seq < m.swept {
