@@ -231,6 +231,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
 
+### Spreading claims
+
+- [Trying to break the faster live path](measurements/trying-to-break-the-faster-live-path.md)
+
 ### The store
 
 - [Breaking the upgrade and the packed log](measurements/breaking-the-upgrade-and-the-packed-log.md)

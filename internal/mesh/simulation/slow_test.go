@@ -85,8 +85,10 @@ func orNever(d time.Duration, happened bool) time.Duration {
 }
 
 // busyLab has waves of the full length, and no claim that cites one which has yet to come.
-func busyLab(t *testing.T, nodes int) *world {
-	w := running(t, setup{nodes: nodes, hosts: nodes})
+func busyLab(t *testing.T, nodes int) *world { return busyLabWith(t, nodes, nil) }
+
+func busyLabWith(t *testing.T, nodes int, crowded func(rank int) bool) *world {
+	w := running(t, setup{nodes: nodes, hosts: nodes, crowded: crowded})
 	w.run(3 * time.Second)
 	w.rate, w.citesHeld = 21_000/nodes, true
 	w.run(2 * time.Second)
@@ -109,19 +111,33 @@ func TestASlowNodeSlowsOnlyItself(t *testing.T) {
 		for place, rank := range map[string]int{"first root": 0, "first inner node": 1, "leaf": 20, "second inner node": 40, "second root": 41} {
 			t.Run(name+" at the "+place, func(t *testing.T) {
 				t.Parallel()
-				w := busyLab(t, 42)
-				n := w.all[rank]
-				mend := trouble(n)
-				spread, confirmed := w.measureBeside(4*time.Second, n)
-				atMost(t, "p99 to spread", spread, 300*time.Millisecond)
-				atMost(t, "p99 to a 201", confirmed, 100*time.Millisecond)
-				atMost(t, "publishes refused", w.refusedBeside(n), 0)
-				mend()
-				w.converge(10 * time.Second)
-				w.noLapses(n)
+				busyLab(t, 42).slowsOnlyItself(t, rank, trouble, 225*time.Millisecond)
 			})
 		}
 	}
+}
+
+func TestASlowRootOfACrowdedLabSlowsOnlyItself(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	for name, trouble := range troubles {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			busyLabWith(t, 42, everyRank).slowsOnlyItself(t, 0, trouble, 575*time.Millisecond) // a wave, and two waits for it
+		})
+	}
+}
+
+func (w *world) slowsOnlyItself(t *testing.T, rank int, trouble func(*node) (mend func()), within time.Duration) {
+	n := w.all[rank]
+	mend := trouble(n)
+	spread, confirmed := w.measureBeside(4*time.Second, n)
+	atMost(t, "p99 to spread", spread, within)
+	atMost(t, "p99 to a 201", confirmed, 100*time.Millisecond)
+	atMost(t, "publishes refused", w.refusedBeside(n), 0)
+	mend()
+	w.converge(10 * time.Second)
+	w.noLapses(n)
 }
 
 // Some nodes have a slow one above them in both trees.
