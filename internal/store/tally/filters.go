@@ -12,15 +12,22 @@ import (
 // A search tests a few bits of every filter, so filters are stored by bit and not by block. Blocks fill shelves, and a
 // shelf has one word for each bit, which says what blocks have it. The words are cut into slices. The filters table maps a
 // slice's number and a shelf's first block to how many seqs the shelf spans, and the words. So each bit costs a search
-// one scan, of a 256th of the table. A block whose shelf has no entry, as the last has none yet, may hold anything.
+// one scan, of a 640th of the table. A block whose shelf has no entry, as the last has none yet, may hold anything.
 const (
-	longBitsLog, shortBitsLog = 14, 13
+	longBitsLog, shortBitsLog = 15, 13
 	longBits, shortBits       = 1 << longBitsLog, 1 << shortBitsLog
 
 	shelfBlocks = 32
-	sliceWords  = (longBits + shortBits) / 256
+	sliceWords  = 64
 	wordSize    = shelfBlocks / 8
 )
+
+// sliceSize is that of a slice's number.
+const sliceSize = 2
+
+func appendSlice(key []byte, slice uint64) []byte {
+	return binary.BigEndian.AppendUint16(key, uint16(slice))
+}
 
 // eachProbe calls fn with the bit of each run in a text. So a word's bits are among those of any text that holds it.
 func eachProbe(text []byte, fn func(probe uint64)) {
@@ -61,7 +68,7 @@ func (w *Writer) shelve(closed *Block) error {
 		eachProbe(b.subjects, func(probe uint64) { words[probe] |= own })
 	}
 	for slice := range uint64(len(words) / sliceWords) {
-		key := falling.append(append(w.scratch[:0], byte(slice)), shelf[0])
+		key := falling.append(appendSlice(w.scratch[:0], slice), shelf[0])
 		w.scratch = appendNumbers(key, closed.last+1-shelf[0])
 		for _, word := range words[slice*sliceWords:][:sliceWords] {
 			w.scratch = binary.LittleEndian.AppendUint32(w.scratch, word)
@@ -120,7 +127,7 @@ func (ix *Index) MayHold(blocks []Shelved, probes Probes) (_ []Shelved, err erro
 // withBit returns the blocks that have a bit or no filter, and how many have the bit.
 func (ix *Index) withBit(blocks []Shelved, probe uint64) (kept []Shelved, passed int, err error) {
 	kept = blocks[:0]
-	err = eachAfter(ix.filters, []byte{byte(probe / sliceWords)}, falling, blocks[0].shelf, func(shelf uint64, value []byte) bool {
+	err = eachAfter(ix.filters, appendSlice(nil, probe/sliceWords), falling, blocks[0].shelf, func(shelf uint64, value []byte) bool {
 		word := binary.LittleEndian.Uint32(value[len(value)-wordSize*int(sliceWords-probe%sliceWords):])
 		for ; len(blocks) > 0 && blocks[0].shelf >= shelf; blocks = blocks[1:] {
 			if b := blocks[0]; b.shelf != shelf || word>>b.place&1 != 0 {
@@ -134,7 +141,7 @@ func (ix *Index) withBit(blocks []Shelved, probe uint64) (kept []Shelved, passed
 
 // mostlyDropped reports whether an entry of the filters table takes about as much room as what is left of its blocks.
 func (ix *Index) mostlyDropped(key, value []byte) bool {
-	first, _ := falling.cut(key[1:])
+	first, _ := falling.cut(key[sliceSize:])
 	span, _ := binary.Uvarint(value)
 	return ix.held.HeldBefore(first+span)-ix.held.HeldBefore(first) < span/4
 }
