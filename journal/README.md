@@ -198,6 +198,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Packed claims: the wire](design/packed-wire.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
+- [Reads at 46 million claims](design/reads-at-46-million-claims.md)
 - [Sealed segments: the rival to packed claims](design/sealed-segments.md)
 - [Search that ingest does not pay for](design/searching.md)
 - [The calls that were slower than in the release](design/slower-reads.md)
@@ -210,6 +211,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Measuring speed
 
+- [A leaf with a large store](measurements/a-leaf-with-a-large-store.md)
 - [The baseline](measurements/baseline.md)
 - [What the fixes cost together](measurements/cost-of-the-fixes.md)
 - [Where a claim's CPU went](measurements/cpu-per-claim.md)

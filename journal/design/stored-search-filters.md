@@ -29,4 +29,6 @@ We had meant to give each count up to 32 a list. But a claim adds at most one wi
 
 At 12 million claims the first search for an absent word went from 491 ms to 23, and a warm `min_count=5` from 571 to 90. [All the figures](an-index-of-119-bytes.md#what-it-cost) include the searches that got slower. It was not run at 150 million again.
 
+The filters have since been [made larger](reads-at-46-million-claims.md#searches).
+
 Topic: The store
