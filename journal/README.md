@@ -196,6 +196,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [One pipeline for every way in](design/one-way-in.md)
 - [Packed claims: the codec and the log](design/packed-claims.md)
 - [Packed claims: the wire](design/packed-wire.md)
+- [Packing once, in fact](design/packing-once.md)
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
 - [Reads at 46 million claims](design/reads-at-46-million-claims.md)
@@ -220,7 +221,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
-- [What packing costs](measurements/what-packing-costs.md)
+- [What packing costs](measurements/what-packing-costs.md) (superseded)
 - [What `verify` costs](measurements/what-verify-costs.md)
 
 ### Reviews and whole-lab checks

@@ -1,6 +1,6 @@
 # Packed claims: the codec and the log
 
-> How a dictionary's text is chosen has since changed: see [Dictionaries of repeats](dictionaries-of-repeats.md).
+> How a dictionary's text is chosen has since changed: see [Dictionaries of repeats](dictionaries-of-repeats.md). So has [the decoder](a-decoder-for-one-claim.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Packed claims: the wire
 
+> Who packs has since changed: see [Packing once, in fact](packing-once.md).
+
 ## The problem
 
 A node received 1.2 bytes for each byte of a block, and a refill 1.0. With [a packed log](packed-claims.md) but a plain wire, every node also packed every

@@ -1,5 +1,7 @@
 # What packing costs
 
+> Superseded by [Packing once, in fact](../design/packing-once.md).
+
 [Packing](../design/packed-claims.md) was to add at most 3 µs of CPU for each claim on each node. **That aim is missed.** A new lab of 100 nodes spends about 15 µs more than it did, and answers later.
 
 ## Side by side
