@@ -16,13 +16,14 @@ func (k *checker) judgeAudit() {
 	}
 	k.judgeAgreement()
 	horizon := k.judgeHorizons()
+	k.judgeFarHorizon(horizon)
 	for _, c := range k.claims {
 		switch {
 		case c.held():
 			k.judgeHeld(c)
-		case k.final().spendsForGood(c) && !c.namesUsedBy(func(e *claim) bool { return e.held() && k.final().mayBeRetracted(e) }):
+		case k.final().spendsForGood(c) && !k.namesUsedBy(c, func(e *claim) bool { return e.held() && k.final().mayBeRetracted(e) }):
 			k.fail(Keeps, nil, "%s has expired, though it is retracted and keeps out a repeat", c.id)
-		case c.clock < horizon && !c.waiting && !c.unfounded && (len(c.acks) == 0 || c.request.Kind != httpapi.Retract && !k.endsPinned(c.finding)):
+		case c.clock < horizon && !c.waiting && !c.unfounded && (len(c.acks) == 0 || c.request.Kind != httpapi.Retract && !c.finding.pinned):
 			if len(c.acks) > 0 {
 				k.report.Expired++
 			}

@@ -141,6 +141,13 @@ func (h events) total(witnesses int) {
 	policy.Total, policy.Witnesses = 2*policy.Claims, witnesses
 }
 
+// plainPolicy sets the policy once more, with no total.
+func (h events) plainPolicy(at history.Time) {
+	policy := *h["policy"].Policy
+	policy.Total = 0
+	h["plain policy"] = &history.Event{Op: history.Retained, Start: at, End: at, Policy: &policy}
+}
+
 // expireRelay ends the lab without the relay of a finding of two, whose first clock is 1, under a total.
 func (h events) expireRelay(far history.Time) {
 	h.expireMerge(1, 5)
@@ -320,7 +327,12 @@ func TestDoctoredHistories(t *testing.T) {
 		"a claim lost after the horizon":              {checker.Survives, func(h events) { h.expireMerge(1, 4) }},
 		"a horizon that keeps too few":                {checker.Keeps, func(h events) { h.expireMerge(2, 5) }},
 		"a 410 for an expired claim":                  {kept, func(h events) { h.readGone(3) }},
-		"a 410 for a claim that only a total lets go": {kept, func(h events) { h.readGone(2); h.total(8) }},
+		"a 410 for a claim that only a total lets go": {kept, func(h events) { h.readGone(2); h.total(8); h["far"] = &history.Event{Op: history.Far, Before: 4} }},
+		"a 410 after every far horizon":               {checker.Keeps, func(h events) { h.readGone(2); h.total(8) }},
+		"a 410 under a total that was ended":          {kept, func(h events) { h.readGone(2); h.total(8); h.plainPolicy(3 * late) }},
+		"a pinned claim lost under a second policy":   {checker.Survives, func(h events) { h.expireRelay(1); h.plainPolicy(h["policy"].Start - 1) }},
+		"a far horizon that leaves too few":           {checker.Keeps, func(h events) { h.expireRelay(4); h["policy"].Policy.Total = 8 }},
+		"a far horizon after the horizon":             {checker.Keeps, func(h events) { h.expireRelay(6) }},
 		"a claim lost before the far horizon":         {kept, func(h events) { h.expireRelay(4) }},
 		"a pinned claim lost after the far horizon":   {checker.Survives, func(h events) { h.expireRelay(1) }},
 		"a count that a total lowers":                 {kept, func(h events) { h.secondOpinion(2); h.total(1) }},

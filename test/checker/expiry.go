@@ -97,7 +97,7 @@ func (m *model) learnWholes() {
 	m.learnTotals()
 	for _, e := range m.policies {
 		m.keepCount = max(m.keepCount, e.Policy.KeepCount)
-		if e.Policy.KeepCount == 0 || e.Policy.Total != 0 {
+		if e.Policy.KeepCount == 0 {
 			m.keepCount = len(m.claims) + 1
 		}
 	}
@@ -109,10 +109,11 @@ func (m *model) learnWholes() {
 			c.whole = c.everywhere < f.claims[0].expires
 			c.solid = c.firstHand && len(c.runs) == 0 && neverWithdrawn(c) && c.hasRoots(neverWithdrawn)
 		}
-		f.pinned = len(m.policies) > 0 && f.solidOrigins() >= m.keepCount
+		f.far = m.totalMayHaveReached(f)
+		f.pinned = len(m.policies) > 0 && !f.far && f.solidOrigins() >= m.keepCount
 	}
 	for _, c := range slices.Backward(m.claims) {
-		spendsFirst := ever.spendsForGood(c) && !c.namesUsedBy(func(e *claim) bool { return len(e.retractions) > 0 })
+		spendsFirst := ever.spendsForGood(c) && !m.namesUsedBy(c, func(e *claim) bool { return len(e.retractions) > 0 })
 		if !c.unfounded && (c.whole && c.finding.pinned || c.request.Kind == httpapi.Retract || spendsFirst) {
 			c.lasts = min(c.lasts, c.everywhere)
 		}
@@ -152,7 +153,7 @@ func (v view) mustReflect(c *claim) bool {
 
 // judgeKept wants the lab to end with every finding that the policy pins, and no kept count changed by expiry.
 func (k *checker) judgeKept(f *finding) {
-	if k.totalMayHaveReached(f) {
+	if f.far {
 		k.judgeNotRaised(f)
 		return
 	}

@@ -105,6 +105,7 @@ type finding struct {
 	claims       []*claim               // in the order of their ids
 	id           atomic.Pointer[string] // the first id that any node gave it
 	pinned       bool                   // a policy of retention has to keep it
+	far          bool                   // a total may have reached it
 	pinnedOn     atomic.Pointer[string] // a node that held enough of it for that, and kept its disk
 	listedOpen   atomic.Int32           // times in its list of the open ones
 	listedJoined atomic.Int32           // and in its joined list
@@ -132,12 +133,14 @@ type model struct {
 	slewed      map[string][]*history.Event // by node
 	slow        map[string][]*history.Event // by node
 	away        map[string][]*history.Event // by node
+	rekeyed     map[string][]*history.Event // by node
 	voided      map[string][]*history.Event // by agent
 	revoked     map[string]*history.Event   // by agent
 	left        map[string]bool             // by node
 	policies    []*history.Event
 	keepCount   int                                                          // from which every policy pins a finding
 	totalled    bool                                                         // some policy has a total
+	furthest    history.Time                                                 // far horizon that any node has shown
 	witnesses   int                                                          // that every policy leaves to a finding with a young claim
 	passedUnder func(policy *history.Event, clock history.Time) history.Time // passed, were that the only policy
 	faults      []*history.Event
@@ -169,6 +172,7 @@ func newModel() *model {
 		slewed:      map[string][]*history.Event{},
 		slow:        map[string][]*history.Event{},
 		away:        map[string][]*history.Event{},
+		rekeyed:     map[string][]*history.Event{},
 		voided:      map[string][]*history.Event{},
 		revoked:     map[string]*history.Event{},
 		left:        map[string]bool{},
@@ -225,6 +229,10 @@ func (m *model) learn(e *history.Event) {
 		m.slow[e.Node], m.faults = append(m.slow[e.Node], e), append(m.faults, e)
 	case history.Away:
 		m.away[e.Node] = append(m.away[e.Node], e)
+	case history.Rekeyed:
+		m.rekeyed[e.Node] = append(m.rekeyed[e.Node], e)
+	case history.Far:
+		m.furthest = max(m.furthest, e.Before)
 	case history.Voided:
 		m.voided[e.Agent] = append(m.voided[e.Agent], e)
 	case history.Revoked:
@@ -235,6 +243,7 @@ func (m *model) learn(e *history.Event) {
 		m.faults = append(m.faults, e)
 	case history.Agreement:
 		m.agreement, m.attempt = e, e.Attempt
+		m.furthest = max(m.furthest, parseTime(e.Statuses[0].FarHorizon))
 	}
 }
 

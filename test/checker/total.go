@@ -1,15 +1,16 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// Under a policy with a total, no finding is pinned, and a count can fall. But no drop raises one, and none
+// A finding that a far horizon has reached is not pinned, and its count can fall. But no drop raises one, and none
 // takes a count or an open count below the policy's witnesses while the finding has a young claim.
-// The audit knows the far horizon, and holds the findings after it to the rules of a policy with no total.
+// The other findings are held, throughout, to the rules of a policy with no total.
 
 // learnTotals sets the witnesses.
 func (m *model) learnTotals() {
@@ -29,19 +30,32 @@ func (m *model) kept(count *int) *int {
 	return new(min(*count, m.witnesses))
 }
 
-// totalMayHaveReached reports whether a far horizon can have passed any claim of f. Only a later policy takes one back.
-func (k *checker) totalMayHaveReached(f *finding) bool {
-	far := parseTime(k.agreement.Statuses[0].FarHorizon)
-	return k.totalled && (len(k.policies) > 1 || slices.ContainsFunc(f.claims, func(c *claim) bool { return c.clock < far }))
+// totalMayHaveReached reports whether a far horizon can have passed any claim of f. A later policy may take one back before it is seen.
+func (m *model) totalMayHaveReached(f *finding) bool {
+	if !m.totalled {
+		return false
+	}
+	oldest := slices.MinFunc(f.claims, func(a, b *claim) int { return cmp.Compare(a.clock, b.clock) }).clock
+	return oldest < m.furthest || slices.ContainsFunc(m.policies[:len(m.policies)-1], func(e *history.Event) bool {
+		return e.Policy.Total != 0 && m.passedUnder(e, oldest) < cmp.Or(e.Before, never)
+	})
 }
 
-// endsPinned reports whether f's count must have kept all of it until the audit.
-func (k *checker) endsPinned(f *finding) bool {
-	if !k.totalled || k.totalMayHaveReached(f) {
-		return f.pinned
+// judgeFarHorizon wants a far horizon to leave about a total: in the claims after it, and the older ones that the lab still held
+// when it chose. Those are taken to be the ones that it ends with, and any that may have come late. A quarter is allowed for that guess.
+func (k *checker) judgeFarHorizon(horizon history.Time) {
+	far, left := parseTime(k.agreement.Statuses[0].FarHorizon), 0
+	for _, c := range k.claims {
+		if !c.unfounded && (len(c.acks) > 0 || c.unknown) && (c.clock >= far || c.held() || c.everywhere >= c.expires) {
+			left++
+		}
 	}
-	keepCount := k.policies[0].Policy.KeepCount
-	return keepCount > 0 && f.solidOrigins() >= keepCount
+	allows := func(e *history.Event) bool { return e.Policy.Total != 0 && 4*left >= 3*e.Policy.Total }
+	if far > horizon || far > 0 && !slices.ContainsFunc(k.policies, allows) {
+		k.fail(Keeps, nil, "the far horizon is %v and leaves %d claims, which no policy allows", far, left)
+	} else if far > 0 {
+		k.report.Calls["claims within the total"] = left
+	}
 }
 
 // spendsForGood reports whether c has a key, and every node held it and a lasting retraction of it before it could go.
@@ -56,15 +70,20 @@ func (c *claim) names() []string {
 	return slices.DeleteFunc([]string{c.request.Key, c.request.Run, c.request.Report}, func(name string) bool { return name == "" })
 }
 
-// namesUsedBy reports whether each name of c is also that of an earlier statement of its origin which passes a test.
-func (c *claim) namesUsedBy(test func(*claim) bool) bool {
+// namesUsedBy reports whether each name of c is also that of an earlier statement of its enrolment which passes a test.
+// Another enrolment's would not do, since that can be revoked alone.
+func (m *model) namesUsedBy(c *claim, test func(*claim) bool) bool {
 	left := c.names()
 	for _, e := range c.finding.claims {
-		if e.agent == c.agent && byID(e, c) < 0 && test(e) {
+		if m.sameEnrolment(e, c) && byID(e, c) < 0 && test(e) {
 			left = slices.DeleteFunc(left, func(name string) bool { return slices.Contains(e.names(), name) })
 		}
 	}
 	return len(left) == 0
+}
+
+func (m *model) sameEnrolment(a, b *claim) bool {
+	return a.agent == b.agent && !slices.ContainsFunc(m.rekeyed[a.node], func(e *history.Event) bool { return a.sent < e.Start != (b.sent < e.Start) })
 }
 
 // mayBeOutOfReach reports whether a policy can have the node refuse c for an old ancestor.

@@ -34,7 +34,7 @@ func (k *checker) judgeWatch(stretches []*history.Event) {
 	if joins {
 		number, atTheEnd = joined(number), k.joinedAtTheEnd
 	}
-	expires := func(v view, c *claim) bool { return threshold < k.keepCount && v.mayHaveExpired(c) } // or the policy would keep it
+	expires := func(v view, c *claim) bool { return (threshold < k.keepCount || c.finding.far) && v.mayHaveExpired(c) } // or the policy would keep it
 	for _, e := range stretches {
 		drained = drained || e.Feed.Drained
 		for _, item := range e.Feed.Items {

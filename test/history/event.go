@@ -42,6 +42,7 @@ const (
 	Followed Op = "followed" // Feed, of /v1/feed
 	Watched  Op = "watched"  // Feed, of /v1/watch
 	Level    Op = "level"    // every node gave the same digest for ids older than Before
+	Far      Op = "far"      // some node had Before as its far horizon, which none had yet shown
 	Apart    Op = "apart"    // the nodes had agreed, and now did not, as Note says
 )
 
@@ -65,6 +66,7 @@ const (
 	Slewed   Op = "slewed"    // from Start, Node's clocks gain Skew at SlewRate
 	Slow     Op = "slow"      // Node was slow, dead or frozen, as Note says. The delays leave it out
 	Away     Op = "away"      // Node was failing or restarting. The delays and refusals leave it out for just that time
+	Rekeyed  Op = "rekeyed"   // Node and its agents, who had stopped, were enrolled anew
 	Revoked  Op = "revoked"   // Agent was revoked through Node
 	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node, unless there is a Note
 	Retained Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then

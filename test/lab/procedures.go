@@ -71,6 +71,7 @@ func (l *Lab) rekey(node int) {
 	// Founders share their records by a hard link.
 	run(l.t, "", "cp", "-r", "--remove-destination", filepath.Join(out, n.Name)+"/.", l.NodeDir(node))
 	l.note("rekey", []int{node})
+	l.record(history.Event{Op: history.Rekeyed, Node: n.Name}, history.Now())
 }
 
 // wipeAndRestore loads an export that is some seconds old into a node that has lost its disk.

@@ -68,12 +68,22 @@ func (r *Run) pollEvery() time.Duration {
 
 // probeLevel records the moments at which all nodes hold the same older claims.
 // After one, no node may answer without those claims, whatever happens to its disk.
+// It also records how far any node's far horizon has come, since a heal can take one side's back.
 func (r *Run) probeLevel(ctx context.Context) {
+	var furthest time.Time
 	for sleep(ctx, r.pollEvery()) {
 		start := history.Now()
 		before := start.Add(-time.Second)
-		if sameDigest(Statuses(ctx, r.Nodes, before)) {
+		statuses := Statuses(ctx, r.Nodes, before)
+		if sameDigest(statuses) {
 			r.recorder.Record(history.Event{Op: history.Level, Start: start, End: history.Now(), Before: before})
+		}
+		for _, s := range statuses {
+			far, _ := time.Parse(time.RFC3339Nano, s.FarHorizon) // most have none
+			if far.After(furthest) {
+				furthest = far
+				r.recorder.Record(history.Event{Op: history.Far, Start: start, End: history.Now(), Before: history.Time(far.UnixMicro())})
+			}
 		}
 	}
 }
