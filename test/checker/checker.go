@@ -147,6 +147,9 @@ func (k *checker) judgeCode(v view, wanted ...int) bool {
 		return true
 	case v.Final:
 		k.fail(Converges, v.Event, "no answer after the nodes agreed: %d %s", v.Code, v.Note)
+		if !v.Op.IsCall() {
+			k.count(cutShort)
+		}
 	case v.Code == 0, v.Code == http.StatusTooManyRequests, v.Code == http.StatusServiceUnavailable:
 	case v.Code == http.StatusForbidden && !v.mustCount(v.Agent):
 	default:

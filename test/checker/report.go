@@ -36,6 +36,9 @@ var Promises = []Promise{Survives, AncestorsFirst, Counts, OrphansWait, Converge
 
 const maxExamples = 5
 
+// cutShort counts, in Calls, the lists of the audit that failed.
+const cutShort = "list cut short"
+
 // Report is the verdict on a history.
 type Report struct {
 	// Violations counts the breaches of each promise. It is empty if all were kept.
@@ -73,7 +76,7 @@ func (r *Report) tally(e *history.Event) {
 		key += " " + e.Claims[0].Status
 	case e.Code != 0:
 		key += " " + strconv.Itoa(e.Code)
-	case e.Note != "" && !slices.Contains([]history.Op{history.Fault, history.Slow, history.Away, history.Apart}, e.Op):
+	case e.Note != "" && !slices.Contains([]history.Op{history.Fault, history.Slow, history.Away, history.Apart, history.AskedAgain}, e.Op):
 		key += " unknown"
 	}
 	r.Calls[key]++
@@ -113,6 +116,12 @@ func (r *Report) String() string {
 			r.Sent, r.Held, r.Expired, r.StillPending, r.LostWithDisk, r.HighestCount, r.AgreedAfter.Round(time.Millisecond)))
 	if r.ApartUntil > 0 {
 		lines = append(lines, fmt.Sprintf("the nodes then differed again, last after %v", r.ApartUntil.Round(time.Millisecond)))
+	}
+	if n := r.Calls[string(history.AskedAgain)]; n > 0 {
+		lines = append(lines, fmt.Sprintf("%d calls of the audit failed, and were made again", n))
+	}
+	if n := r.Calls[cutShort]; n > 0 {
+		lines = append(lines, fmt.Sprintf("%d of the audit's lists were cut short, so claims that are held may be taken for lost below", n))
 	}
 	if r.LongestAway > 0 {
 		lines = append(lines, fmt.Sprintf("no node was away for over %v", r.LongestAway.Round(time.Millisecond)))

@@ -54,6 +54,7 @@ const (
 	AllOpen     Op = "all-open"     // Findings: those whose open count is at least Threshold
 	AllJoined   Op = "all-joined"   // Findings: one for each group whose joined count is at least Threshold
 	AllPending  Op = "all-pending"  // Claims
+	AskedAgain  Op = "asked-again"  // a call to Node failed as Note says, and was made again
 	AllBlocks   Op = "all-blocks"   // Blocks
 )
 

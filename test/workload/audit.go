@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +39,8 @@ type Audit struct {
 	// Whole is how many nodes list all their claims, at least one. Every node
 	// lists its pool and a page of claims, and answers some rounds of reads.
 	Whole int
+	// Retries is how often to ask again for a page or an answer that does not come. Each time is recorded.
+	Retries int
 	// Gone has the nodes that were stopped for good.
 	Gone map[string]bool
 }
@@ -45,6 +49,7 @@ type Audit struct {
 // claim, so it cannot repair anything. A lab that expires claims can still collect
 // after it has agreed, and an audit that this overtook is made again.
 func (r *Run) Audit(audit Audit) {
+	r.retries = audit.Retries
 	nodes := without(r.Nodes, audit.Gone)
 	settled := func(s []httpapi.Status) bool { return Agreed(s) && sameHorizon(s) }
 	agreement := r.awaitAgreement(nodes, settled, audit.Since, audit.Patience)
@@ -133,23 +138,51 @@ func (r *Run) whole(node httpapi.Node, op history.Op, fetch func(context.Context
 
 func (r *Run) list(node httpapi.Node, op history.Op, path string) {
 	r.whole(node, op, func(ctx context.Context, client httpapi.Client, e history.Event) error {
-		return client.Pages(ctx, path, func(page httpapi.Page) {
+		for after := ""; ; {
+			var page httpapi.Page
+			err := r.retry(node.Name, func(again bool) error {
+				if again {
+					path, page = strings.Replace(path, "limit=1000", "limit=100", 1), httpapi.Page{}
+				}
+				return client.Get(ctx, path+after, &page)
+			})
+			if err != nil {
+				return err
+			}
 			e.Claims, e.Findings = page.Claims, page.Findings
 			r.recorder.Record(e)
-		})
+			if page.Next == "" {
+				return nil
+			}
+			after = "&after=" + url.QueryEscape(page.Next)
+		}
 	})
+}
+
+// retry makes a call of the audit until it succeeds or the retries run out.
+func (r *Run) retry(node string, call func(again bool) error) error {
+	for retries := 0; ; retries++ {
+		start := history.Now()
+		err := call(retries > 0)
+		if err == nil || retries == r.retries {
+			return err
+		}
+		r.recorder.Record(history.Event{Op: history.AskedAgain, Node: node, Start: start, End: history.Now(), Note: err.Error()})
+		time.Sleep(time.Second)
+	}
 }
 
 func (r *Run) export(node httpapi.Node) {
 	r.whole(node, history.AllBlocks, func(ctx context.Context, client httpapi.Client, e history.Event) error {
 		defer func() { r.recorder.Record(e) }()
-		return client.Export(ctx, func(block httpapi.Block) {
+		note := func(block httpapi.Block) {
 			e.Blocks = append(e.Blocks, summed(block))
 			if len(e.Blocks) == 1000 {
 				r.recorder.Record(e)
 				e.Blocks = nil
 			}
-		})
+		}
+		return r.retry(node.Name, func(bool) error { return client.Export(ctx, note) })
 	})
 }
 

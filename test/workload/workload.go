@@ -5,6 +5,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -61,6 +62,7 @@ type Run struct {
 	calls    sync.WaitGroup
 	feeds    *feeds
 	attempt  int // of the audit
+	retries  int // of each of its calls
 
 	mu        sync.Mutex
 	generator generator
@@ -222,7 +224,21 @@ func sameTime(a, b string) bool {
 }
 
 // call makes the event's call, a POST if it has a request, and fills in the outcome.
-func (r *Run) call(t turn, e history.Event, path string, out any) history.Event {
+func (r *Run) call(t turn, e history.Event, path string, out any) (outcome history.Event) {
+	if !t.final {
+		return r.callOnce(t, e, path, out)
+	}
+	_ = r.retry(r.Nodes[t.node].Name, func(bool) error { // the last failure is the outcome
+		outcome = r.callOnce(t, e, path, out)
+		if outcome.Code == 0 || outcome.Code == http.StatusServiceUnavailable {
+			return errors.New(outcome.Note)
+		}
+		return nil
+	})
+	return outcome
+}
+
+func (r *Run) callOnce(t turn, e history.Event, path string, out any) history.Event {
 	node := r.Nodes[t.node]
 	e.Node, e.Agent, e.Final = node.Name, node.Agents[t.agent].Name, t.final
 	timeout := r.Timeout

@@ -49,6 +49,7 @@ var (
 	refusals = flag.String("refusals", "", "also write every call that was refused or not answered to this file")
 	window   = flag.Duration("window", 10*time.Second, "length of each line of the timeline; each noted fault starts a new one")
 	stay     = flag.Duration("stay", 0, "how long to go on comparing the nodes once they agree")
+	retries  = flag.Int("retries", 5, "how often the audit asks again for an answer that does not come; the report counts those")
 	restarts = flag.Bool("restarts", false, "poll each node, and leave it out of the timeline from when it stops until it is ready again")
 	await    = flag.Bool("await", false, "only wait until every node is ready and reaches all, and name the trees' roots")
 	progress = flag.Duration("progress", 10*time.Second, "how often to log how the lab stands")
@@ -143,7 +144,7 @@ func record() error {
 	ended := history.Now()
 	log.Printf("load ended; %d turns were skipped on nodes that did not answer; auditing", load.Stop())
 	gone, err := nodesThatLeft()
-	load.Audit(workload.Audit{Since: ended, Patience: *patience, Stay: *stay, Whole: *whole, Gone: gone})
+	load.Audit(workload.Audit{Since: ended, Patience: *patience, Stay: *stay, Retries: *retries, Whole: *whole, Gone: gone})
 	return errors.Join(err, recorder.Close())
 }
 
