@@ -89,6 +89,8 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 	// A second copy of a pending claim goes with the horizon, as the claim would if it had been accepted. What drain hands over does not.
 	copiesStay := c.clock >= horizon || c.request.Kind == httpapi.Retract
 	switch {
+	case c.answered(httpapi.Stored) && c.waiting && c.clock < horizon && k.copyMayHaveOutlasted(c):
+		k.report.Calls["second copy that outlasted its claim"]++
 	case c.answered(httpapi.Stored) && c.waiting && c.clock < horizon:
 		k.fail(Keeps, nil, "%s %s got a 201 from %s at %v, expired, and is pending again", c.request.Kind, c.id, c.node, c.acks[0].end)
 	case c.answered(httpapi.Stored):

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
@@ -44,6 +45,15 @@ func (m *model) faultsBetween(from, to history.Time) (n int) {
 		}
 	}
 	return n
+}
+
+// copyMayHaveOutlasted reports whether an expired claim can be in a pool as a second copy that never got its parent. A fault must have
+// come as the copy travelled, and some node must have lacked that parent until it could go. The claim's own node accepted it, so it has a copy only on a new disk.
+func (m *model) copyMayHaveOutlasted(c *claim) bool {
+	const travels = 5 * time.Second // for which a sender keeps a silent holder's link
+	lacked := func(parent *claim) bool { return !parent.held() && parent.everywhere >= parent.expires }
+	return c.request.Kind != httpapi.Retract && !c.unfounded && !c.finding.pinned && slices.ContainsFunc(c.parents, lacked) &&
+		m.faultsBetween(c.sent.Add(-travels), c.acks[0].end.Add(travels)) > 0 && (!c.waitingAtHome || m.lostDisk(c.node, c.sent, never))
 }
 
 // broughtBack reports whether a claim that can need r was news to some node after r could have been collected.
