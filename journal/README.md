@@ -231,6 +231,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The last check](measurements/final-check.md)
 - [A newcomer's first days](measurements/first-days.md)
 - [Every promise, and what held it](measurements/promise-list.md)
+- [Questions that only many machines can answer](measurements/questions-for-a-thousand-nodes.md)
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
 

@@ -43,6 +43,28 @@ Where no peer has restarted, as in its own test, only the promise to hold with a
 ## The checker under a total
 
 Another model read ad1a362, which corrected a rule of the checker, and found it sound but not strict enough. The checker takes the far horizon from the lab, and does not hold it against `--total`. Its excuse for a name that
-an earlier claim has spent goes by agent, not by enrolment, and has no test of its own. Under a total nothing counts as pinned, and a second policy turns the audit off. None of that is mended yet.
+an earlier claim has spent goes by agent, not by enrolment, and has no test of its own. Under a total nothing counts as pinned, and a second policy turns the audit off.
+
+| Gap | Now | Left |
+| --- | --- | --- |
+| The far horizon | It is no later than the horizon, and leaves three quarters of the total, counting the old claims that stay or may have come late. | Only the last is judged. In the fault tests so many come late that it cannot fail. |
+| A spent name | The history notes each new enrolment, and only a claim of the same one excuses. | |
+| Nothing pinned | The client records the furthest far horizon that any node shows. A finding after that is pinned throughout. The last one would not do, since a heal can take one side's back. | One that is reached late is pinned at no time. |
+| A second policy | It excuses only what an earlier policy's total can have reached. | |
+
+Each has a doctored history that the old rules passed. A real build whose far horizon ignores the total left 791 claims of 3,000, and was caught; the product left 3,740.
+
+### One rule was too strict
+
+The first run of `TestATotalThroughFaults` after that, on starved cores, broke two older rules. One was a 429 whose coverage was 5.17 s old, which 8570a5fc is meant to fix. The other was four claims that got a 201, expired, and were pending again.
+
+A node on an old disk had started 0.1 s before they were acknowledged, and so lacked their parents. It was then paused for 11 s, and the lab dropped them and their parents as it woke. We infer that it held their second copies.
+[Expiry leaves the pool alone](../design/expiry-leaves-the-pool-alone.md), and the manual says that such a copy stays. So the checker forbade what the manual allows.
+
+| Option | Outcome |
+| --- | --- |
+| A Confirm says that its claim was accepted, and the holder lets that copy go with the horizon | Not built. It would end this case, but needs a new mark in the pool's file. |
+| Drop the rule | No. It found [1341](../bugs/1341-damage-leaves-an-expired-claim-pending.md). |
+| Excuse just that copy | Kept. A fault must begin within 5 s of the publish, a parent must have gone that some node may never have had, and the claim's own node may have it only on a new disk. The failed history now passes this rule. |
 
 Topic: The store

@@ -39,6 +39,20 @@ The policy is `--claims 60000 --at-least 40s --step 10s --grace 20s`. The split 
 Six network namespaces stood for machines, with 18 nodes at 100 claims a second (6 at 1,000 for the last question). They shared two cores of an overloaded machine, so **the delays mean nothing**.
 A power cut was only a kill there, and no disk was slowed.
 
-REHEARSAL
+| Question | Runs | Outcome |
+| --- | --- | --- |
+| The peak | 1 | Every promise kept, and nothing refused. |
+| The roll | 2 | Likewise. All 18 restarts were seen, and the longest took 5.7 s. The second run had 5,000 agents. |
+| Power, and a zone | 2 | The second kept every promise: 262 202s went with the zone, and no 201. |
+| The split | 1 | Every promise kept. Equal after 12.8 s, **and then unequal at one sample, as the cut fell**. |
+| Slow machines and the tenth; ten times the peak | 1 each | Every step ran and gave its line. Neither audit gave a verdict. |
+
+So "stay equal" will be missed for as long as a cut takes to go round. The report says for how long, and the history whether all nodes were ready.
+
+**Three audits failed in one way**, while four labs shared the two cores. A page of 1,000 claims took over 5 s, and got 503. The list ended there, and the checker then
+reported thousands of breaches for the claims that it had not seen. On a paid run that would have cost the verdict. `labcheck` now asks again for a smaller page, and says how often it had to.
+The tests still allow no retry. No later audit needed one, including that of 118,000 claims from 5,000 agents on two nodes.
+
+A claim took 590 to 660 bytes of disk. So the split needs 17 GiB on each machine.
 
 Topic: Reviews and whole-lab checks
