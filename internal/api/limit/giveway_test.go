@@ -11,6 +11,8 @@ import (
 // The scheduler's order is what is tested, and no time.
 func TestReadersLetAllElseRunAfterASlice(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	// A thread may still wait on the network for a processor that has just gone, and would end a rest at once. A timer calls it back.
+	time.Sleep(time.Millisecond)
 	g := GiveWay{Cores: 1}
 	var ran atomic.Bool
 	var others sync.WaitGroup
