@@ -744,6 +744,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)
 - [1650. In a heal, a watermark passes a receipt whose claim is not held](bugs/1650-a-watermark-passes-a-receipt.md)
 - [1651. `verify` passes over a dictionary that no claim needs yet](bugs/1651-verify-passes-over-an-unused-dictionary.md)
+- [1652. The index takes a full disk's last room, and expiry frees nothing](bugs/1652-the-index-takes-a-full-disks-last-room.md)
 - [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)
 - [1820. Fast claims make a disk with room seem full](bugs/1820-fast-claims-pass-for-a-full-disk.md)
 

@@ -302,6 +302,31 @@ func rebuildOnAFullDisk(t *testing.T, w *world, claims []*made, plain bool) {
 	w.holdsExactly(w.open(fs.Crash(nil)), claims[10_000:])
 }
 
+func TestAnIndexThatOnlyJustFitsLeavesTheLogRoomToShrink(t *testing.T) {
+	w, full := newWorld(t, 1, 5), disktest.New()
+	o, claims := Options{FS: full, Dir: "data", Signers: w, KeepPlain: func() bool { return true }}, w.loners(3000, 1200)
+	s := open(t, o)
+	ingest(t, s, claims...)
+	must(t, errors.Join(s.Close(), removeIndex(o)))
+	s.health.giveUpReserve()
+	withRoom := func(room int64) *disktest.FS {
+		fs := full.Kill()
+		fs.SetCapacity(fs.Used() + room)
+		o.FS = fs
+		s = open(t, o)
+		fs.SetCapacity(fs.Used() + room)
+		return fs
+	}
+	fs := withRoom(1 << 20)
+	must(t, s.checkpoints.take())
+	withRoom(disk.BytesIn(fs, "data/"+indexDir) + 8<<10)
+	before := s.log.Bytes()
+	if err := Collect(t.Context(), s, sweepTo(claims[1000].id.Clock(), 2)); !errors.Is(err, ErrFull) {
+		must(t, err)
+	}
+	w.equal("the log has shrunk", s.log.Bytes() < before*3/4, true)
+}
+
 // The log's dead part is less than a working store needs, so the index must shrink too, after a checkpoint that has failed once.
 func TestAFullStoreWhoseCheckpointFailedShrinksItsIndex(t *testing.T) {
 	w, fs := newWorld(t, 1, 5), disktest.New()

@@ -52,6 +52,10 @@ func (s *Store) Settle() error {
 	if c.unlogged == nil || c.unlogged.Seqs.Len() == 0 {
 		return c.logDrop()
 	}
+	// The reserve has been given up, and the log needs some of its room to shrink.
+	if _, owed := s.indexBytes(); s.Unwritable() == ErrFull && s.health.hasUnder(owed+reserveBytes/4) {
+		return ErrFull
+	}
 	return c.takeLocked()
 }
 
