@@ -104,11 +104,7 @@ func (g *Gate) follow(share Share, own Abroad) {
 	}
 	kept := math.Exp(-elapsed.Seconds() / leastSpan.Seconds())
 	g.ownLately, g.labLately = kept*g.ownLately+float64(own.Back), kept*g.labLately+float64(own.Back+own.Others)
-	rise := elapsed / 20
-	if share.Overloaded && g.links.Conditions.Occupied { // the window's own queue lengthens trips, and would widen it in turn
-		rise /= 10
-	}
-	g.least = min(g.least+rise, g.trip)
+	g.least = min(g.least+elapsed/20, g.trip)
 }
 
 // fits lets a publish of any size into a window that has room and has long been open. After a slow trip, a single claim may still go and time another.
