@@ -1,7 +1,9 @@
-"""A node that is short of processor, and restarts a cut behind, must be ready within 60 s although the lab goes on cutting.
+"""A node that restarts a drop behind, and takes twice the grace to mark, is never ready while the lab drops again and again.
 
-Steps: five nodes keep 300,000 old claims and take new ones, with a step of 1 s and a grace of 2 s. One is stopped over a cut, and then runs for SHARE (0.1) of the time.
-This stands in for long seeds 7111 and 7113, whose cause is unknown. The guess that it tests: each new cut cancels the laggard's marking."""
+Steps: in the simulation, six nodes have a step of 2 s and a grace of 30 s. One misses a drop, and then needs 60 s for a marking.
+Right: it is ready within five minutes.
+Cause: each drop cancels its marking, and the lab waits for it only a grace. CONTROL=1 has it mark in half a grace.
+"""
 
 import os, sys
 
@@ -9,52 +11,32 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
 from faults import *
 
+TEST = """package simulation
+
+import "testing"
+
+func TestASlowMarkerCatchesUp(t *testing.T) {
+	w := expiring(t, setup{nodes: 6})
+	slow := w.all[5]
+	slow.kill()
+	w.awaitCut(3 * grace)
+	slow.marking = MARKING
+	slow.start()
+	w.within(10*grace, "ready", w.allReady)
+}
+"""
+
 
 async def main(scratch):
-    share = float(os.environ.get("SHARE", 0.1))
-    with make(scratch, 5) as lab:
-        a, slow = lab.nodes[0], lab.nodes[4]
-        await lab.up()
-        then = (datetime.now(timezone.utc) - timedelta(hours=48)).isoformat()
-        for k in range(300):
-            await batch(
-                a,
-                [
-                    dict(kind="observe", subject=f"pair {k // 2} {i}", verdict="v", at=then)
-                    for i in range(1000)
-                ],
-                k % 2,
-            )
-        await retain(lab, "--claims", 1, "--at-least", "2s", "--step", "1s", grace="2s")
-        horizons = set()
-
-        async def load():
-            while True:  # a quiet lab cuts at every step, after its rest
-                await batch(
-                    a,
-                    [dict(kind="observe", subject=f"new {random.random()}", verdict="v") for _ in range(200)],
-                )
-                horizons.add((await a.status())["horizon"])
-                await asyncio.sleep(3)
-
-        async def starve():
-            while True:
-                slow.process.send_signal(signal.SIGSTOP), await asyncio.sleep(0.2 * (1 - share))
-                slow.process.send_signal(signal.SIGCONT), await asyncio.sleep(0.2 * share)
-
-        async def moved():
-            return len(horizons) >= 3
-
-        slow.kill(signal.SIGTERM)
-        loading = asyncio.create_task(load())
-        await until(moved, 120, "harness: two cuts")
-        slow.start()
-        began, starving = now(), asyncio.create_task(starve())
-        caught_up = await ready(slow, 60)
-        starving.cancel(), loading.cancel(), slow.process.send_signal(signal.SIGCONT)
-        figure = f"after {now() - began:.0f} s and {len(horizons) - 3} more cuts it is {(await slow.status()).get('state')}"
-        need(caught_up, figure)
-    return figure
+    package = Path("internal/mesh/simulation").absolute()
+    test, overlay = scratch / "test.txt", scratch / "overlay"
+    test.write_text(TEST.replace("MARKING", "grace / 2" if CONTROL else "2 * grace"))
+    overlay.write_text(json.dumps({"Replace": {str(package / "slowmarker_test.go"): str(test)}}))
+    command = ["go", "test", "-vet=off", "-overlay", overlay, "-run", "TestASlowMarkerCatchesUp", package]
+    ran = subprocess.run(command, capture_output=True, text=True)
+    need("not ready within 5m" not in ran.stdout, "it is not ready after five minutes")
+    need(ran.returncode == 0, f"harness: {(ran.stdout + ran.stderr)[-200:]!r}")
+    return "it is ready"
 
 
 run(main)
