@@ -31,8 +31,9 @@ type Request struct {
 	bytes  int // that they take plain
 	cut    retention.Cut
 	given  []*peers.Peer
-	// parents lists ancestors that a peer has said it lacks.
-	parents []claim.ID
+	// parents lists ancestors that a peer has said it lacks. pooledBy is that peer, if it lacks nothing else.
+	parents  []claim.ID
+	pooledBy *peers.Peer
 	// asked is set once it has been put to a peer, and lacking if the last answer left out some of the claims.
 	asked, lacking bool
 }
@@ -167,10 +168,13 @@ func (*Request) Adopts() bool { return false }
 // Ask is that of a peers.Request. The blocks are read from the store if the publish has not brought them, or a peer has lacked them.
 func (r *Request) Ask(p *peers.Peer, q *peers.Question) {
 	asked := q.Add(r, r.Open)
-	if asked > 0 && (r.lacking || !r.give(p)) {
+	if len(asked) > 0 && (r.lacking || !r.give(p)) {
 		q.Read = true
 	}
-	q.Given, q.Parents = true, append(q.Parents, r.parents...)
+	q.Given, q.Blocks = true, append(q.Blocks, r.parents...)
+	if p != r.pooledBy { // that would name their parents again, and so be sent each generation again with every later one
+		q.Blocks = append(q.Blocks, asked...)
+	}
 }
 
 // Answered is that of a peers.Request.
@@ -194,6 +198,10 @@ func (r *Request) Answered(p *peers.Peer, answer peers.Answer) (refused bool) {
 	}
 	progress := r.CloseHeld() > 0 || len(answer.Missing) > 0 && !slices.Equal(r.parents, answer.Missing)
 	r.parents = answer.Missing
+	r.pooledBy = nil
+	if len(r.parents) > 0 && !slices.Contains(answer.Held, wire.Absent) {
+		r.pooledBy = p
+	}
 	safe := len(r.Open) == 0 && (len(r.IDs) > 0 || r.credit(holder, 0))
 	progress = progress || r.firsts > firsts
 	switch {

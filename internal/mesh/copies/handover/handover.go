@@ -144,7 +144,8 @@ func (r *Request) Ask(_ *peers.Peer, q *peers.Question) {
 		next, q.MostBytes = next[:min(len(next), r.lacked, pageIDs)], peers.PageBytes
 	}
 	asked := q.Add(r, next)
-	q.Through, q.Read = max(q.Through, r.through), q.Read || asked > 0 && r.lacked > 0
+	q.Through, q.Read = max(q.Through, r.through), q.Read || len(asked) > 0 && r.lacked > 0
+	q.Blocks = append(q.Blocks, asked...)
 }
 
 // Answered is that of a peers.Request.

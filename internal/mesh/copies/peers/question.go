@@ -27,10 +27,10 @@ const (
 type Question struct {
 	// Through is that of the Confirm.
 	Through uint64
-	// Read has up to MostBytes of its blocks read from the store, with those of some Parents. Given is set if the peer has been given any.
+	// Read has up to MostBytes of some Blocks read from the store. Given is set if the peer has been given any.
 	Read, Given bool
 	MostBytes   int
-	Parents     []claim.ID
+	Blocks      []claim.ID
 
 	at    time.Duration
 	ids   []claim.ID
@@ -54,14 +54,14 @@ type Answer struct {
 	WithBlocks bool
 }
 
-// Add asks about as many of a request's claims as fit, and returns how many those are.
-func (q *Question) Add(r Request, indexes []int) int {
+// Add asks about as many of a request's claims as fit, and returns those.
+func (q *Question) Add(r Request, indexes []int) []claim.ID {
 	indexes = slices.Clone(indexes[:min(len(indexes), MaxIDs-len(q.ids))])
 	for _, i := range indexes {
 		q.ids = append(q.ids, r.Common().IDs[i])
 	}
 	q.parts = append(q.parts, part{r, indexes})
-	return len(indexes)
+	return q.ids[len(q.ids)-len(indexes):]
 }
 
 func (q *Question) about(r Request) bool {
@@ -160,7 +160,7 @@ func (s *Set) sendWithBlocks(p *Peer, q *Question, confirm *wire.Confirm) {
 	given := p.unsent
 	p.unsent = unsent{}
 	s.links.Work(func() {
-		ids := slices.Concat(q.Parents, confirm.IDs)
+		ids := q.Blocks
 		slices.SortFunc(ids, claim.ID.Compare)
 		if here, err = s.store.Held(confirm.IDs); err == nil {
 			blocks, _, err = s.store.AnyBlocks(slices.Compact(ids), max(1, min(q.MostBytes, MaxBytes-given.bytes)))
