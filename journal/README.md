@@ -89,6 +89,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [A cheaper way in for publishes](design/a-lane-for-publishes.md)
 - [A cheap publish](design/cheap-publish.md)
+- [Cheap refusals](design/cheap-refusals.md)
 - [Keeping one agent from stopping the rest](design/fair-shares.md)
 - [How the HTTP API reads requests and bounds its memory](design/http-api.md)
 - [Second copies at keepers](design/keepers.md)
@@ -742,6 +743,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
 - [1541. The index outgrows a total when drops come fast](bugs/1541-the-index-outgrows-a-total.md)
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)
+- [1610. A holder was sent missing ancestors again and again](bugs/1610-ancestors-are-sent-again-and-again.md)
 - [1650. In a heal, a watermark passes a receipt whose claim is not held](bugs/1650-a-watermark-passes-a-receipt.md)
 - [1651. `verify` passes over a dictionary that no claim needs yet](bugs/1651-verify-passes-over-an-unused-dictionary.md)
 - [1652. The index takes a full disk's last room, and expiry frees nothing](bugs/1652-the-index-takes-a-full-disks-last-room.md)

@@ -32,3 +32,16 @@ The bug stays open: the first two sightings logged no drop, so we cannot tell th
 
 The same test failed at a471edd, with that fix in, while about eight threads were runnable for each core. The node had missed a cut and lost power, and was still marking 60 s after it started. Its marking before had taken 47 s, against 14 to 30 s on the nodes that we looked at.
 The test has not failed in this way on a machine that was left to it.
+
+## Shown on demand
+
+The first guess was right too. In the simulation, with a step of 2 s and a grace of 30 s, one of six nodes restarts a drop behind:
+
+| Its marking takes | It is ready after |
+| --- | --- |
+| 15 s | 16 s |
+| 30 s | 31 s |
+| 60 or 120 s | Not in ten minutes, in which the lab dropped 19 times |
+
+The case now runs that. No rule on the slow node can mend it: it must mark once for each drop that it follows, and drops come faster. Only the lab could, by waiting longer than the grace, and then one sick machine would hold up expiry on all.
+So it stays open. It cannot happen while the step or the grace is longer than a marking, and both are an hour by default.

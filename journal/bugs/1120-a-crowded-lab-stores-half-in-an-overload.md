@@ -8,3 +8,5 @@ Runs of 10 to 15 s stored from 110 to 550, and refused up to 41% of reads. Batch
 Without the room that the window lends to a main sender (`unused` in `flow/room.go`), five of five paired runs stored more, four of them by 17 to 30%. That was left, since it serves bursts.
 
 [Serving agents in turn](../design/serving-agents-in-turn.md) has what was tried. The case is in `test/open/long`.
+
+[Cheaper and earlier refusals](../design/cheap-refusals.md) closed most of the gap, and that entry gives the limit. Removing `unused` made no clear difference after them.

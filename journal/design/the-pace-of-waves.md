@@ -36,6 +36,11 @@ The median is over nodes, as flow control's is. Beneath a root of the last relea
 
 Nodes share cores if they name one host, or listen on loopback, and may run on the same set of cores. So containers that name different hosts on one machine seem roomy, and get long waves only once the lab is strained.
 
+## What it costs
+
+A crowded lab's longer wait for the first tree is also its wait around a slow node. In the simulation, with 42 crowded nodes, a slow or frozen first root gives a p99 of 374 to 535 ms, where it was under 300.
+We kept it, since the short wait doubles or triples the p99 of such a lab when nothing is wrong.
+
 ## What went wrong
 
 **The second root sent one block in 15 again.** It followed short waves by a timer, every 109 ms, and took any claim that it had held for 50 ms to be late. With waves of 59 ms, some are not.
