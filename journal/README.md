@@ -32,6 +32,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A default time that follows a retraction](design/default-time.md)
 - [Who belongs to the lab](design/identity.md)
 - [New blocks and records beside released ones](design/new-blocks-and-records.md)
+- [One set of signature tables for a host](design/signature-tables-for-a-host.md)
 - [The lab's time](design/the-labs-time.md)
 - [Checking signatures eight at a time](design/vector-verifier.md)
 - [Version 6 of a block: reports, keys and own time](design/version-6.md)
@@ -99,6 +100,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [What the mesh costs a claim, and what is left](design/second-copy-cost.md)
 - [Serving agents in turn](design/serving-agents-in-turn.md)
 - [Slow readers, frozen nodes and an import's answers](design/slow-and-frozen-callers.md)
+- [What a flood of publishes costs](design/what-a-flood-of-publishes-costs.md)
 - [Zones: a 201 that outlasts its site (bug 1022)](design/zones.md)
 
 ### Repair and readiness

@@ -52,7 +52,7 @@ func limitMemory(bytes int64) {
 
 // A node that allocates faster than hurriedRate, as in catching up or with thousands of publishes a second, would be collecting
 // all the time. It may hold a second's worth of the excess in place of its share, up to mostInAHurry.
-// That takes no heap past hurriedHeap, which with the runtime's own memory is well within a node's 256 MiB.
+// That takes no heap, with the stacks, past hurriedHeap, which with the runtime's own memory is well within a node's 256 MiB.
 const hurriedRate, mostInAHurry, hurriedHeap = 32 << 20, 64 << 20, 176 << 20
 
 // A goal is a share of what is live, and under a flood the next is set late. One that was meant for
@@ -75,9 +75,9 @@ func pace(last pacing) {
 	now.rate = (last.rate + now.total - last.total) / (1 + now.at.Sub(last.at).Seconds())
 	usual := min(mostGarbage*live, leastGarbage+live/garbageShare)
 	hurried := min(usual, leastGarbage) + min(max(now.rate-hurriedRate, 0), mostInAHurry)
-	garbage := max(usual, min(hurried, hurriedHeap-live))
-	debug.SetGCPercent(int(100 * garbage / live))
 	stacks := int64(samples[2].Value.Uint64())
+	garbage := max(usual, min(hurried, hurriedHeap-live-float64(stacks)))
+	debug.SetGCPercent(int(100 * garbage / live))
 	limit := max(leastLimit, int64(2*(live+garbage))+stacks)
 	if garbage > usual {
 		limit = int64(live+garbage) + stacks + hurriedSlack
