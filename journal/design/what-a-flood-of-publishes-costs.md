@@ -62,7 +62,7 @@ What is left is flat. A single publish costs its node about 100 µs, of which no
 On eight of those cores, a million claims of 4,000 agents restore in 4.2 to 4.5 s, or about 230,000 a second. The aim is 300,000. On the Xeon a restore took 16 µs a claim and kept under four of six cores busy.
 We suspect, but did not show, that the cause is one request at a time, each ending in a flush.
 
-`verify` takes 27 µs a claim on the Xeon, so it still costs more than ingest. Over half is the audit's lookups in the index, one at a time, each with a page's checksum.
-On a node that had been killed it took 36, because the replay left the index's files marked as unmappable. That mark is gone.
+`verify` takes 27 to 36 µs a claim on the busy Xeon, where ingesting the same claims plain took 11 to 14, so that aim is missed too. Over half is the audit's lookups in the index, one at a time, each with a page's checksum.
+On a node that had been killed, the replay left the index's files marked as unmappable. Without that mark, reads fall from 17% of the time to 7%. The machine's noise hides that in the total.
 
 Topic: Publishing and load
