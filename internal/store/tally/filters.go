@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A block's filter has a bit for each run of five and of three bytes in its subjects, and two for each run of two. Runs of three
@@ -29,28 +31,22 @@ func appendSlice(key []byte, slice uint64) []byte {
 	return binary.BigEndian.AppendUint16(key, uint16(slice))
 }
 
-// eachProbe calls fn with the bit of each run in a text. So a word's bits are among those of any text that holds it.
-func eachProbe(text []byte, fn func(probe uint64)) {
-	const scatter = 0x9e3779b97f4a7c15
-	var window uint64
-	for i, c := range text {
-		window = window<<8 | uint64(c)
-		if i >= 1 {
-			hash := (window&(1<<16-1) | 1<<24) * scatter
-			fn(longBits + hash>>(64-shortBitsLog))
-			fn(longBits + hash<<shortBitsLog>>(64-shortBitsLog))
-		}
-		if i >= 2 {
-			fn(longBits + window&(1<<24-1)*scatter>>(64-shortBitsLog))
-		}
-		if i >= 4 {
-			fn(window & (1<<40 - 1) * scatter >> (64 - longBitsLog))
-		}
-	}
+// window is the last bytes of a text so far. The bits of the runs that end there are among those of any text that holds them.
+type window uint64
+
+const scatter = 0x9e3779b97f4a7c15
+
+func (w window) bitsOfTwo() (first, second uint64) {
+	hash := uint64(w&(1<<16-1)|1<<24) * scatter
+	return longBits + hash>>(64-shortBitsLog), longBits + hash<<shortBitsLog>>(64-shortBitsLog)
 }
 
+func (w window) bitOfThree() uint64 { return longBits + uint64(w&(1<<24-1))*scatter>>(64-shortBitsLog) }
+
+func (w window) bitOfFive() uint64 { return uint64(w&(1<<40-1)) * scatter >> (64 - longBitsLog) }
+
 // shelve lists a block that has been closed, and stores the filters of its shelf if that is then full.
-func (w *Writer) shelve(closed *Block) error {
+func (w *Writer) shelve(closed *Block) (err error) {
 	w.shelf = append(w.shelf, closed.first)
 	shelf := w.shelf
 	w.post(listOfBlocks, 0, closed.first, appendNumbers(nil, closed.first-shelf[0], uint64(len(shelf)-1)))
@@ -58,22 +54,51 @@ func (w *Writer) shelve(closed *Block) error {
 		return nil
 	}
 	w.shelf = nil
-	words, room := new([longBits + shortBits]uint32), new(BlockRoom)
+	blocks := make([]Block, shelfBlocks)
 	for place, block := range shelf {
-		b, err := w.Block(block, room)
-		if err != nil {
+		if blocks[place], err = w.storedBlock(block, new(BlockRoom)); err != nil {
 			return err
 		}
-		own := uint32(1) << place
-		eachProbe(b.subjects, func(probe uint64) { words[probe] |= own })
 	}
-	for slice := range uint64(len(words) / sliceWords) {
+	// The writer sets a backlog's pace, so it has other cores help.
+	var group errgroup.Group
+	planes := new([wordSize]plane)
+	for i := range planes {
+		group.Go(func() error { return planes[i].fill(w.codec, blocks[8*i:][:8]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for slice := range uint64(len(plane{}) / sliceWords) {
 		key := falling.append(appendSlice(w.scratch[:0], slice), shelf[0])
-		w.scratch = appendNumbers(key, closed.last+1-shelf[0])
-		for _, word := range words[slice*sliceWords:][:sliceWords] {
-			w.scratch = binary.LittleEndian.AppendUint32(w.scratch, word)
+		entry := appendNumbers(key, closed.last+1-shelf[0])
+		for i := slice * sliceWords; i < (slice+1)*sliceWords; i++ {
+			entry = append(entry, planes[0][i], planes[1][i], planes[2][i], planes[3][i])
 		}
-		w.filters.Put(w.scratch[:len(key)], w.scratch[len(key):])
+		w.filters.Put(entry[:len(key)], entry[len(key):])
+		w.scratch = entry
+	}
+	return nil
+}
+
+// plane is one byte of each of a shelf's words, and so the filters of eight blocks.
+type plane [longBits + shortBits]byte
+
+func (p *plane) fill(c codec, stored []Block) error {
+	var room BlockRoom
+	for place, b := range stored {
+		if err := b.expand(c, &room); err != nil {
+			return err
+		}
+		own, w := byte(1)<<place, window(0)
+		for _, letter := range b.subjects {
+			w = w<<8 | window(letter)
+			first, second := w.bitsOfTwo()
+			p[first] |= own
+			p[second] |= own
+			p[w.bitOfThree()] |= own
+			p[w.bitOfFive()] |= own
+		}
 	}
 	return nil
 }
@@ -105,7 +130,20 @@ type probe struct {
 func ProbesOf(words [][]byte) (probes Probes) {
 	const mostProbes, guessForShort = 128, 0.25
 	for _, word := range words {
-		eachProbe(word, func(b uint64) { probes = append(probes, probe{b, guessForShort * float64(b/longBits)}) })
+		var w window
+		for i, letter := range word {
+			w = w<<8 | window(letter)
+			if i >= 1 {
+				first, second := w.bitsOfTwo()
+				probes = append(probes, probe{first, guessForShort}, probe{second, guessForShort})
+			}
+			if i >= 2 {
+				probes = append(probes, probe{w.bitOfThree(), guessForShort})
+			}
+			if i >= 4 {
+				probes = append(probes, probe{w.bitOfFive(), 0})
+			}
+		}
 	}
 	slices.SortFunc(probes, func(a, b probe) int { return cmp.Compare(a.bit, b.bit) }) // and so they are drawn evenly from a long text
 	probes = slices.Compact(probes)
