@@ -35,7 +35,7 @@ A deep page still reads the births of all that came before it, and `min_cited` h
 ## Searches
 
 The catalogue is compressed, so a block that passes its filter in vain costs about 38 µs, where it cost 11. A block also holds more subjects than it did, and its filter was over half full.
-A plain catalogue would cost 15 bytes a claim. Larger filters cost about 3.5, and now keep runs of five bytes apart from shorter ones.
+A plain catalogue would cost 15 bytes a claim. Larger filters cost about 4 (6.5 against 2.3, on `load`'s claims), and now keep runs of five bytes apart from shorter ones.
 
 | Warm, at 20 million, ms | 1a5a7f9 | One filter of 16 Kibit | 16 for long runs and 8 for short | **32 and 8** |
 | --- | --- | --- | --- | --- |
@@ -48,6 +48,9 @@ The second column ran beside background packing, which overstates it.
 
 More bits meant more scans, and `TestTheFirstSearchAfterAStartReadsFewBlocks` failed with 155 reads. A search now tries first the bits that ruled out most in its last round.
 That alone gave 74 to 158 reads, since it kept trying untried bits of short runs. With a worse first guess for those, it takes 62 to 91.
+
+Making the filters took 0.26 µs a claim, a tenth of the tally's serial step. Without a call for each bit it takes 0.09, and four goroutines now do that. These are from profiles of four rebuilds each, whose rates were too noisy to show a gain.
+Compressing a block, 0.3 µs, is still in that step.
 
 ## Still over a quarter slower than 1a5a7f9
 
