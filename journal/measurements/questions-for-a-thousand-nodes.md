@@ -45,7 +45,7 @@ A power cut was only a kill there, and no disk was slowed.
 | The roll | 2 | Likewise. All 18 restarts were seen, and the longest took 5.7 s. The second run had 5,000 agents. |
 | Power, and a zone | 2 | The second kept every promise: 262 202s went with the zone, and no 201. |
 | The split | 1 | Every promise kept. Equal after 12.8 s, **and then unequal at one sample, as the cut fell**. |
-| Slow machines and the tenth; ten times the peak | 1 each | Every step ran and gave its line. Neither audit gave a verdict. |
+| Slow machines and the tenth; ten times the peak | 2 each | The second of each, at 40% of the rate, kept every promise. No healthy node refused anything. |
 
 So "stay equal" will be missed for as long as a cut takes to go round. The report says for how long, and the history whether all nodes were ready.
 
