@@ -50,3 +50,29 @@ func TestASilentRootIsSoonLeftIfTheOtherTreeHasFalteredMeanwhile(t *testing.T) {
 	}
 	atMost(t, "nodes beneath the frozen root", beneath, 1) // its heir has no other place to go
 }
+
+// A root has one keeper, so meanwhile it sends each claim to a spare as well.
+func TestAKeeperThatRefusesOnceIsSoonAskedAgain(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	root, keeper, answers := w.all[0], w.all[w.nodes-1], 0
+	keeper.tamper = func(message wire.Message) wire.Message {
+		answer, is := message.(*wire.Confirmed)
+		if !is || len(answer.Held) == 0 {
+			return message
+		}
+		answers++
+		if answers == 1 {
+			return &wire.Confirmed{Held: make([]wire.Holding, len(answer.Held))}
+		}
+		return message
+	}
+	root.publish()
+	w.run(2 * time.Second)
+	before := answers
+	root.publish()
+	w.run(time.Second)
+	if before == 0 || answers == before {
+		t.Errorf("the keeper was asked %d times about the first claim, and %d about the second", before, answers-before)
+	}
+}

@@ -26,7 +26,7 @@ const (
 	tendEvery = 10 * Hedge
 	// A link on which nothing has been asked for ProbeEvery is timed again, or closed if it is not needed.
 	ProbeEvery = 20 * time.Second
-	// A peer that is leaving is probed every recheckEvery, since its drain may be given up.
+	// A peer that is leaving is probed every recheckEvery, since its drain may be given up. So is a keeper that has refused once.
 	recheckEvery = time.Second
 	// A node keeps links to so many candidates for a second copy, and to no more than MaxSpares beside its keepers.
 	candidates, MaxSpares = 2, 4
@@ -167,7 +167,7 @@ func (s *Set) followKeepers(keepSpares bool) {
 		case !p.Link.Open() || len(p.asked) > 0:
 		case !p.Keeper && (wanted < 0 || !suits) && now > p.usedAt+ProbeEvery && p.Vouched == 0 && !keepSpares:
 			s.links.Drop(p.Link, "idle")
-		case now > p.askedAt+ProbeEvery || p.Leaving && now > p.askedAt+recheckEvery:
+		case now > p.askedAt+ProbeEvery || (p.Leaving || p.Keeper && p.Refused == 1) && now > p.askedAt+recheckEvery:
 			s.probe(p)
 		}
 	}
