@@ -147,6 +147,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A lossy link between sites](design/lossy-links.md)
 - [Rebuilding the mesh round cursors and watermarks](design/mesh-rebuild.md)
 - [Holding an overload back by the age of the watermarks](design/old-watermarks-in-an-overload.md)
+- [Positions in place of keys](design/positions-in-place-of-keys.md)
 - [When to leave an uplink, and which to take](design/silent-uplinks.md)
 - [Watermarks under a slewed clock](design/slewed-clocks.md)
 - [Splitting second copies by their jobs](design/splitting-copies.md)
@@ -157,6 +158,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Two ways to every node](design/two-trees.md)
 - [Waiting for room, before refusing](design/waiting-for-room.md)
 - [The length of a wave](design/wave-length.md)
+- [When both roots fall silent](design/when-both-roots-fall-silent.md)
 
 ### Structure
 
@@ -225,6 +227,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [What the second round's speed work came to](measurements/second-round-figures.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
 - [What packing costs](measurements/what-packing-costs.md) (superseded)
+- [What the mesh costs with short waves, on 100 and 1,000 nodes](measurements/what-the-mesh-costs.md)
 - [What `verify` costs](measurements/what-verify-costs.md)
 
 ### Reviews and whole-lab checks
@@ -746,6 +749,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1541. The index outgrows a total when drops come fast](bugs/1541-the-index-outgrows-a-total.md)
 - [1580: A forget deletes the last sound snapshot](bugs/1580-a-forget-deletes-the-last-sound-snapshot.md)
 - [1610. A holder was sent missing ancestors again and again](bugs/1610-ancestors-are-sent-again-and-again.md)
+- [1630. One refusal kept a keeper from being asked for 20 s](bugs/1630-one-refusal-exiled-a-keeper.md)
 - [1650. In a heal, a watermark passes a receipt whose claim is not held](bugs/1650-a-watermark-passes-a-receipt.md)
 - [1651. `verify` passes over a dictionary that no claim needs yet](bugs/1651-verify-passes-over-an-unused-dictionary.md)
 - [1652. The index takes a full disk's last room, and expiry frees nothing](bugs/1652-the-index-takes-a-full-disks-last-room.md)
