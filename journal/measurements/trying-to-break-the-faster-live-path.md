@@ -13,9 +13,11 @@ The machine's load was 100 to 300 on 32 cores, so no time here is a measure of s
 | 6,000 claims a second, with kills every 13 s and one disk of 70 MiB that filled | Each node opened within 0.6 s, and all agreed once the disk grew. With `GOMEMLIMIT=96MiB` a node peaked at 83 MiB; the root, with no limit, at 192. |
 | Floods until 507, with and without a kill, and then `retain --now` | Publishes were taken again within 5 s. But 507 came early: [bug 1820](../bugs/1820-fast-claims-pass-for-a-full-disk.md). |
 | Up to 900 callers that wait for each answer, starting over a second | No 429, but for 200 callers with batches beside a flood while five of six nodes froze. That was the same before early refusals. |
+| Four nodes with 24,000 agents, one in its own namespaces with a read-only root. The first maker could not write its tables, and the next was frozen. | 39,448 counts right. While a maker cannot write, the others go without large tables. |
+| Both roots of 14 nodes killed together, ten times | A survivor held every claim that had got 201. |
 | The deleted case of bug 1541 | It passes: 17 MB at both ends. |
 
-No real container, memory cgroup, read-only root or systemd sandbox was tried.
+No real container, memory cgroup or systemd sandbox was tried. After a kill, `verify` can count as pending some claims that are accepted, on the last release's stores too. A start clears that.
 
 ## Against the libraries
 
@@ -30,6 +32,8 @@ Each switched rule was still caught. But once the pace followed crowding, most s
 - Five tests of cost had moved to a crowded lab, which left the usual lab without them. They now run in both.
 - No random faults met a crowded lab. Some now do.
 - A slow node was allowed 300 ms, a limit made for long waves. It is now 225; six seeds gave up to 195.
+
+A store test of claims that expire while they are supplied now leaves the refusal to the server, and the scenarios of cuts and fetches passed without that. It now has its own, and a switched rule.
 
 Running the scenarios crowded showed what the second tree's longer wait costs. Long waves had met the limits below. Nothing was lost.
 
