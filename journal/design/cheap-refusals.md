@@ -56,4 +56,19 @@ Now a full wave leaves early in an overload too, and the span follows it down to
 On the Xeon, the p99 went from 414 ms twice to 274 and 348. Timers inside the node gave, at p99, 64 ms at the gate, 25 for its own flush, and 262 for the keeper's answer.
 A keeper answers each link in order, so a quiet claim waits behind its node's batches. Only a second link for quiet claims would change that. It was not built.
 
+## Where it ended
+
+At 5d57a277, in three runs each in turn with 1a5a7f9, which is in brackets. Three labs ran side by side on the EPYC, whose host was short of processor in the first pair.
+
+| Lab, and claims offered a second | Stored a second | Reads refused, of 750 | Quiet publishes refused | Their p99, ms |
+| --- | --- | --- | --- | --- |
+| 60 nodes on two cores, 900 | 717, 877, 914 (711, 749, 730) | None (none) | 26, 4, 1 (202, 135, 179) | 283 to 819 |
+| The same, 9,000 | 462, 798, 813 (23, 137, 134) | None (435, 327, 3) | 7, 4, 0 (937, 923, 894) | 455 to 827 |
+| Four on four, 300,000 in batches | 26,100, 32,200, 32,300 (22,600, 29,100, 29,100) | None (none) | None (about 8,000) | 397 to 549 (1,180 to 1,491) |
+
+So the crowd stored 64, 91 and 89% of what it did at 900, which may be a little under its capacity. A few quiet publishes are still refused, and 250 ms is still missed.
+In batches of 100 the crowd stored 753 in one run on the Xeon and refused 12 reads; with later changes to other parts it stored 2,688 and refused none. No run lasted five minutes.
+
+36 nodes on three cores of the Xeon, killed and started under 6,000 claims a second, were ready after 4.5 s at the median and 5.3 s at most. That is one run, with as many nodes to a core as the 60 that took 5.3 and 7.3 s.
+
 Topic: Publishing and load

@@ -36,6 +36,19 @@ The median is over nodes, as flow control's is. Beneath a root of the last relea
 
 Nodes share cores if they name one host, or listen on loopback, and may run on the same set of cores. So containers that name different hosts on one machine seem roomy, and get long waves only once the lab is strained.
 
+## Where it ended
+
+`echomem load --nodes 100 --duration 20s`, with its bursts, on tmpfs and 32 cores of an EPYC with no AVX-512. Three runs of each, in turn; the host was short of processor in the first pair.
+
+| | 1a5a7f9 | 5d57a277 | Aim |
+| --- | --- | --- | --- |
+| Worst node's p99, ms | 236, 186, 184 | 99, 86, 105 | 90 |
+| Median to a 201, ms | 7.6, 6.3, 5.6 | 4.0, 4.3, 4.0 | 3.3 |
+| CPU a claim a node, µs | 39, 30, 26 | 44, 38, 38 | Less |
+
+The later commit has packing and other changes too. The first form of this change alone, on a real disk, took the p99 outside bursts from about 195 to 80 ms, and the median to a 201 from 8.6 ms or more to 6.0.
+Its best run cost 52 µs a claim, against its parent's 46.
+
 ## What it costs
 
 A crowded lab's longer wait for the first tree is also its wait around a slow node. In the simulation, with 42 crowded nodes, a slow or frozen first root gives a p99 of 374 to 535 ms, where it was under 300.

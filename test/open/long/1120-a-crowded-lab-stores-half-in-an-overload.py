@@ -1,7 +1,7 @@
-"""60 nodes on two cores, offered ten times their capacity, store about half of it and refuse some reads.
+"""60 nodes on two cores, at ten times their capacity, may store under 80% of it, or refuse quiet agents.
 
 Right: 80% of what they store when offered about their capacity, and no read or quiet publish refused.
-Cause: journal/design/serving-agents-in-turn.md. CONTROL=1 offers the same both times.
+Cause: journal/design/cheap-refusals.md. CONTROL=1 offers the same both times.
 It wants a quiet machine.
 """
 
