@@ -133,6 +133,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Two processes with one key](design/copied-nodes.md)
 - [Draining a large pool](design/draining-a-large-pool.md)
 - [Ephemeral nodes: the lab is its permanent ones (bug 1021)](design/ephemeral-nodes.md)
+- [Every change up to 0.3.0](design/every-change-up-to-0.3.0.md)
 - [Feature levels, and keeping old releases out](design/feature-levels.md)
 - [A pager that can be killed and moved](design/paging.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
