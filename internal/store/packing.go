@@ -26,6 +26,9 @@ func (s *Store) PutDictionary(d *pack.Dictionary) { _ = s.log.PutDictionary(d) }
 // makes new ones as its log grows, so one node of a lab should ask.
 func (s *Store) PackingDictionary() *pack.Dictionary { return s.log.PackingDictionary() }
 
+// PutOffPacking has the store start to pack no file for the next few seconds, unless it is short of room or very far behind.
+func (s *Store) PutOffPacking() { s.packingPutOff.Store(new(time.Now())) }
+
 func (s *Store) startPackingIfAllowed() {
 	if s.options.KeepPlain == nil || !s.options.KeepPlain() {
 		s.log.StartPacking()
@@ -83,7 +86,11 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 		return false, nil
 	}
 	pace := blocklog.Pace{Idle: p.idle(), Workers: p.workers, Widen: s.options.Widen}
-	if !begun && !pace.Idle && !s.health.hasUnder(4*leastBehind) {
+	switch asked := s.packingPutOff.Load(); {
+	case s.health.hasUnder(4 * max(leastBehind, s.log.Loose())):
+	case asked != nil && time.Since(*asked) < idleAfter:
+		pace.LeastGain = mostPutOff
+	case !begun && !pace.Idle:
 		pace.LeastGain = int64(p.patience * leastGain)
 	}
 	return s.log.Pack(pause.Paced(ctx, func() bool {

@@ -100,6 +100,11 @@ func TestASmallGainWaitsUntilClaimsStopComing(t *testing.T) {
 			ingest(t, s, w.observe(0, "more"))
 		}
 		w.equal("it has shrunk while claims came", s.log.Bytes() < plain, false)
+		for range 20 {
+			s.PutOffPacking()
+			time.Sleep(packingRest / 2)
+		}
+		w.equal("it has shrunk in a heal", s.log.Bytes() < plain, false)
 		time.Sleep(5 * time.Second)
 		w.equal("it has shrunk since", s.log.Bytes() < plain/4, true)
 	})

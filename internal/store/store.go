@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
@@ -110,7 +111,8 @@ type Store struct {
 	flushed  atomic.Uint64
 	released chan struct{}
 
-	awaitingRoom   atomic.Int32 // counts the calls of Reclaim
+	packingPutOff  atomic.Pointer[time.Time] // when that was last asked for
+	awaitingRoom   atomic.Int32              // counts the calls of Reclaim
 	wantReclaim    chan struct{}
 	compactionOwed atomic.Bool // of the pool, since the last one found no room
 	wantRelease    chan struct{}

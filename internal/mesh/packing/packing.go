@@ -32,6 +32,8 @@ type Store interface {
 	PackingDictionary() *pack.Dictionary
 	// PutDictionary readies the store for claims that need one. It may write to the disk.
 	PutDictionary(*pack.Dictionary)
+	// PutOffPacking keeps its log from being packed in the background for a while. It never waits.
+	PutOffPacking()
 }
 
 // Tree is the node's place in the trees.
@@ -68,6 +70,9 @@ func (t *Table) Advance() {
 		return
 	}
 	t.lookedAt = now
+	if t.links.Conditions.Heal != links.Calm { // a store that waits for its turn would take itself for idle
+		t.store.PutOffPacking()
+	}
 	uplink, children := t.tree.FirstTree()
 	root := t.links.Conditions.Established && uplink == nil && (len(children) > 0 || t.links.Roster().Alone())
 	if !t.tree.MakesWaves() {

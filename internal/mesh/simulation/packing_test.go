@@ -30,6 +30,8 @@ func (s *memStore) PutDictionary(d *pack.Dictionary) {
 	}
 }
 
+func (*memStore) PutOffPacking() {}
+
 func (s *memStore) PackingDictionary() *pack.Dictionary {
 	if s.dictionaries == nil {
 		return nil
