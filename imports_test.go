@@ -1,4 +1,4 @@
-// Package echomem_test holds the rules on which package may import which.
+// Package echomem_test holds the rules for the whole tree: which package may import which, and that links resolve.
 package echomem_test
 
 import (

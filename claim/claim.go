@@ -1,5 +1,5 @@
 // Package claim defines claims, their canonical form, their ids and their
-// signatures. docs/formats.md states the same rules for other languages.
+// signatures. docs/reference/formats.md states the same rules for other languages.
 //
 // Whether a payload is valid depends on its bytes alone: never on a clock, a
 // setting or a Unicode table. Text is therefore normalised before signing and

@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-// These calls serve `echomem backup` and `restore`. docs/formats.md has the forms of their keys and parcels.
+// These calls serve `echomem backup` and `restore`. docs/reference/formats.md has the forms of their keys and parcels.
 
 // BackupStart fixes the claims of one run of a backup.
 type BackupStart struct {

@@ -8,7 +8,7 @@ import (
 // ProblemType is the stable name of a kind of refusal. A later release may add more, so fall back on the status.
 type ProblemType string
 
-// The kinds of refusal, which docs/api.md explains.
+// The kinds of refusal, which docs/reference/api.md explains.
 const (
 	ProblemMalformed       ProblemType = "urn:echomem:malformed"
 	ProblemUnauthenticated ProblemType = "urn:echomem:unauthenticated"

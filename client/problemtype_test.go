@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheManualListsEveryTypeOfProblem(t *testing.T) {
-	page, err := os.ReadFile("../docs/api.md")
+	page, err := os.ReadFile("../docs/reference/api.md")
 	if err != nil {
 		t.Fatal(err)
 	}

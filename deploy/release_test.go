@@ -134,6 +134,12 @@ func TestTheDemoPassesFromAnArchive(t *testing.T) {
 	runDemo(t, program)
 }
 
+func TestAnArchiveHoldsTheWholeManual(t *testing.T) {
+	t.Parallel()
+	need(t, "diff")
+	run(t, ".", nil, "diff", "-r", "../docs", filepath.Join(filepath.Dir(unpack(t, archive(t))), "docs"))
+}
+
 func TestThePythonPackageBuildsFromAnArchive(t *testing.T) {
 	t.Parallel()
 	const builder = "import setuptools.build_meta as backend, wheel"

@@ -20,7 +20,7 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-// Items of a payload, as docs/formats.md numbers them.
+// Items of a payload, as docs/reference/formats.md numbers them.
 const (
 	itemVersion = iota
 	itemKind
@@ -40,7 +40,7 @@ const (
 	itemAfter
 )
 
-// signer makes blocks with an agent's key, from docs/formats.md and docs/records.md alone.
+// signer makes blocks with an agent's key, from docs/reference/formats.md and docs/reference/records.md alone.
 type signer struct {
 	t              *testing.T
 	key            ed25519.PrivateKey

@@ -61,7 +61,7 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 	a.call(http.StatusNotFound, http.MethodGet, "/v1/claims/"+inventedID(1), nil, nil)
 	a.call(http.StatusUnprocessableEntity, http.MethodPost, "/v1/claims", object{}, nil)
 
-	for _, field := range firstColumn(t, "api.md", "### `GET /v1/status`") {
+	for _, field := range firstColumn(t, "reference/api.md", "### `GET /v1/status`") {
 		if field != "read_only" && field != "reason" && field != "uplink" && field != "second_uplink" { // absent where they do not apply
 			wantFields(t, get[any](a, "/v1/status"), field)
 		}
@@ -77,7 +77,7 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 
 	scraper := agent{httpapi.Client{Base: "http://" + port, Token: a.Token}, t, ""}
 	metrics := scraper.call(http.StatusOK, http.MethodGet, "/metrics", nil, nil).Body
-	for _, name := range firstColumn(t, "api.md", "## Metrics") {
+	for _, name := range firstColumn(t, "reference/api.md", "## Metrics") {
 		if !regexp.MustCompile(`(?m)^echomem_` + name + `(_count)?[ {]`).Match(metrics) {
 			t.Errorf("no metric echomem_%s", name)
 		}

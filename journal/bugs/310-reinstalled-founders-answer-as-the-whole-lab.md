@@ -22,7 +22,7 @@ The founders learn of the lab when one of its nodes dials them. Until then it is
 
 We tried making a disk that meets no trusted majority listen for 2 s before it is admitted. None of 8 runs without a split then gave a 404, and the run with one still did. We did not keep it:
 
-- It is no bound. A lab looks for each missing node [within 16 s](../../docs/protocol.md#pulls), so the wait would have to be longer than that. Here the founders were found sooner.
+- It is no bound. A lab looks for each missing node [within 16 s](../../docs/internals/protocol.md#pulls), so the wait would have to be longer than that. Here the founders were found sooner.
 - Every new lab, a lab of one too, would refuse reads for that long at its first start, as would the wiped node of a pair. We did not run the other tests against it.
 
 **Fix.** The wait is now 30 s, which is two of the lab's passes over its missing nodes, and is made only where it can matter. The node has met every node that it knows, none of their disks is known to be sound,

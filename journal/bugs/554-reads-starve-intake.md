@@ -6,6 +6,6 @@
 
 **Fix.** They now take about 4 and 14, and reads take turns at the disk, which shrink while ingest is late. [cold-reads.md](../design/cold-reads.md) has what each part gained: the turns alone took intake from 851 claims a second to all 1,333, beside 2,000 reads a second.
 
-**Test.** `TestReadsSlowDownWhileIngestIsLate` has the rule. The whole load takes a store of 25 million claims, so it is a benchmark, `bench/store -serve`, whose figures are in [performance.md](../../docs/performance.md#a-full-store).
+**Test.** `TestReadsSlowDownWhileIngestIsLate` has the rule. The whole load takes a store of 25 million claims, so it is a benchmark, `bench/store -serve`, whose figures are in [performance.md](../../docs/internals/performance.md#a-full-store).
 
 **Cost.** A new index, which is rebuilt at the upgrade. A read for which the disk has no room gets 429.

@@ -8,7 +8,7 @@ Each earlier fix had added a rule ([taking-old-claims-back.md](taking-old-claims
 
 We started from a seeded model of six nodes, which is not the product. In it cuts failed none of 30 labs, and the old design all 30, with or without small fixes.
 Its other rivals were a grace with no barrier (garbage stayed in 30 of 30), waiting for every node for ever (unbounded in 25) and hiding old claims before sweeping
-them (sound once repaired, but no simpler). We built only cuts (ae8197c). [protocol.md](../../docs/protocol.md#cuts) has the rules as they stand.
+them (sound once repaired, but no simpler). We built only cuts (ae8197c). [protocol.md](../../docs/internals/protocol.md#cuts) has the rules as they stand.
 
 ## Where we left the model
 

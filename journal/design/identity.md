@@ -9,7 +9,7 @@ roster cannot know that it is alone in a lab of 800.
 
 ## What we chose
 
-A grow-only set of records signed by an offline authority, with all state a function of the set (docs/records.md). A property
+A grow-only set of records signed by an offline authority, with all state a function of the set (docs/reference/records.md). A property
 test shuffles histories of enrolments, moves, revocations and changes of address, and compares roster, digests and revocations.
 
 ### What a revocation names

@@ -21,7 +21,7 @@ The median watermark's age rose 2 to 3 s before the reported queue did. It needs
 - Age holds no publish back for over 5 s, so it never refuses a caller that waits for each answer.
 - Heartbeats say that some node is refusing. A publish then waits for 1 s, [and not for 6](waiting-for-room.md).
 
-Each cell has two runs of the command in docs/performance.md, with the builds side by side on a shared machine. The delay is the mean of eight nodes' p99, onset included.
+Each cell has two runs of the command in docs/internals/performance.md, with the builds side by side on a shared machine. The delay is the mean of eight nodes' p99, onset included.
 Offered 2,100 a second in batches, 04e4548 stored 2,002. Singly it stored 1,095 of 1,300.
 
 | Offered a second; in a request | Build | Stored a second | Delay, s | Reads refused, of 1,013 |

@@ -60,7 +60,7 @@ Level with a ready peer is simple: one complete pull. The cold start was the dec
 
 A majority alone is not enough. Two wiped nodes of three are one, and would vouch for each other while the third held
 everything. So the top first dials every node that it has not gathered, and gives way to any that is ready. If the third is
-unreachable they do become ready, as docs/promises.md says. A mark outside `data/` could tell a wiped node from a new one,
+unreachable they do become ready, as docs/guarantees.md says. A mark outside `data/` could tell a wiped node from a new one,
 but a lab whose disks were all wiped on purpose could then never start unaided.
 
 We first had a node with a full disk say that it was not ready, since it falls behind. That let two wiped nodes start cold

@@ -108,7 +108,7 @@ At c76af9b, in alternate runs with 1a5a7f9:
 | Flood, 5 nodes | 35,500 and 34,100 (23,700 and 28,000) | 100% (17% and 13%) | 303 and 421 (2,391 and 1,818) |
 | Signing | 15,300 twice (10,800 and 9,800) | 100% (100%) | 59 and 66 (3,111 and 3,887) |
 
-[The performance page](../../docs/performance.md#overload) has the curves. Two targets are missed: 250 ms where every core is full, and the crowd at ten times its capacity.
+[The performance page](../../docs/internals/performance.md#overload) has the curves. Two targets are missed: 250 ms where every core is full, and the crowd at ten times its capacity.
 For five minutes that stored about 55% of its capacity, and refused 0.3 to 1.3% of reads. In a profile of single claims there, calls took a third of the processor, nearly all of them refused, and handshakes a ninth.
 Short runs with single claims fall into two groups, near 200 a second and near 500. The smaller window alone, without these changes, gave both too.
 

@@ -1,7 +1,7 @@
 # What breaks next: 10,000 nodes
 
 This is worked on paper. Nothing here was run. It assumes 50,000 agents at today's rate for each, so about 16,700
-claims a second, and round figures from docs/performance.md: 700 bytes a block, 115 bytes of index, and 25 µs a claim
+claims a second, and round figures from docs/internals/performance.md: 700 bytes a block, 115 bytes of index, and 25 µs a claim
 on a node that takes large batches.
 
 | Resource | 800 nodes | 10,000 nodes | Verdict |

@@ -2,7 +2,7 @@
 
 `baseline` is commit f35ad9968c9b8160039a65cdb9d542cd4e0574c7: the first at which a node could be
 served at all. The demo passed on it, and 32 nodes held the lab's peak for two minutes, both at the
-first try. Later versions are measured against it in docs/performance.md.
+first try. Later versions are measured against it in docs/internals/performance.md.
 
 It has Pebble indexes, fixed waves of 150 ms that leave the top for all its children at once, claims
 that go up the tree one at a time, and the CBOR library's decoder with a re-encoding check.

@@ -1,7 +1,7 @@
 # The figures of the first release
 
 This was the performance page at 9f18561, kept as a record of its runs. Its load had bursts of 200 ms and no long bodies, so it cannot be compared
-with [today's page](../../docs/performance.md). Commands and tests are named as they were then, and "the tag `baseline`" is f35ad99.
+with [today's page](../../docs/internals/performance.md). Commands and tests are named as they were then, and "the tag `baseline`" is f35ad99.
 
 Except [on real machines](#on-real-machines), figures are from virtual machines with 32 vCPUs of an AMD EPYC, 125 GiB and one
 virtual disk, on Linux with Go 1.26. Nodes are real processes that talk over loopback. Unless a section says otherwise, the machine
@@ -135,7 +135,7 @@ share a machine get `GOMAXPROCS=2` or more from their starter. With 32, as a lon
 | 100,000, in batches of 200, for 6 s | Quiet, one run | 44% refused; 27,000 stored a second | 9.2 s | 239 MiB |
 | | Crowded | 12-28% refused; 10,500-10,800 stored a second | 31-36 s | 225 MiB |
 
-[api.md](../../docs/api.md) says when a node refuses. Delays run from a request's scheduled time, and a request cannot leave
+[api.md](../../docs/reference/api.md) says when a node refuses. Delays run from a request's scheduled time, and a request cannot leave
 until its parents' requests are answered, so past the limit they include the generator's own queue. On the crowded host `baseline`, at 13,333
 singly, fell a minute behind in one run and failed 16 of its final checks, which came 30 s after the load. It did not finish two
 other runs within 100 s.
@@ -172,7 +172,7 @@ of 3.9 s (eff02a8). On a newly booted virtual machine, whose memory had never be
 60,000 bytes. Speeds differ between such machines by up to twice. Delays are from the feeds of 20 nodes, in windows of 10 s
 that start with each fault (`-timeline-from`). "A tenth" is 7 machines, which ran 105 nodes, the top of the tree among them, and none of those 20.
 
-All five [promises](../../docs/promises.md) were kept. No 201 was lost, no publish got 429, and `verify` found all 800 stores sound. Ten 202s were lost with a wiped disk.
+All five [promises](../../docs/guarantees.md) were kept. No 201 was lost, no publish got 429, and `verify` found all 800 stores sound. Ten 202s were lost with a wiped disk.
 
     echomem cluster init --dir lab --nodes 800 --hosts H1,H2,... --api-on-hosts     # then serve each on its host
     go run ./test/cmd/labcheck -cluster lab/cluster.json -for 862s -seed 91733 -feeds 20

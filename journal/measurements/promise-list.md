@@ -1,11 +1,11 @@
 # Every promise, and what held it
 
 The list behind [final-check.md](final-check.md), drawn from the README, `docs/` and the interface that outside programs are
-written against. Speeds are left to docs/performance.md. Test names leave out `Test`.
+written against. Speeds are left to docs/internals/performance.md. Test names leave out `Test`.
 
 - A bare name is in `test/`, which shares no code with the product.
 - A name with a package is the product's own test. It was matched by its name and run, not read.
-- *Probe* is a throwaway script that tried the statement on the built program. *Faults* is the fault tests of docs/promises.md.
+- *Probe* is a throwaway script that tried the statement on the built program. *Faults* is the fault tests of docs/guarantees.md.
 - Probes of rows up to 77 were made on 7ddb540. Those of rows 19, 30, 41 and 67 were repeated in part on 9ba244b, as the index had changed.
   Rows that had only a probe now have a test in `manual_test.go`, or were probed again after the rebuild. Where a row names a test too, its probe was not repeated.
 - *Expiry* is the tests of `retain_test.go`. *Lab* is the recorded run on [real machines](real-machines.md).
@@ -186,7 +186,7 @@ Each documented limit was judged as a possible fault.
 | An expired claim can come back for a moment, and so can the parents of a pending claim whose node is away, or past 1,024 of them | A feed repeats them. No count is wrong for the claims held. |
 | A long enough split outlasts the 60 s | Costs time. Meanwhile answers say what they cover. |
 | An old disk that is put back can bring back an expired witness, so a count rises with nothing published | The count is true of the claims held. The checker allows it since 8c31eb2, and docs/expiry.md says so. |
-| Three kinds of copied process go unnoticed until they reach the lab (docs/api.md) | **A fault that remains**: an answer at full `connected` can lack what they acknowledged. |
+| Three kinds of copied process go unnoticed until they reach the lab (docs/reference/api.md) | **A fault that remains**: an answer at full `connected` can lack what they acknowledged. |
 | A lab that is founded with the live lab's key and loaded from its export dials the live nodes, replaces those of its names, and gives them its policy | **A fault that remains**: only the manual guards against it. |
 | `upgrade finalize` goes by the releases that the asked node has heard of, so it can miss a node that has only just gone back | Read in the code, and not seen. That node then stops and says why. It costs time. |
 | Withheld bytes outlast their claim until a twentieth of the log has been dropped | No interface shows them, but a quiet lab can keep them on its disks for long. |

@@ -176,7 +176,7 @@ down, and neither side refused one in the split or the heal. All 400 nodes that 
   so the fair comparison is the first run's 40.9 s.
 - **Digests then differed for another 42 s.** Three nodes lacked 90 claims that the other 796 held. One's log shows that it had dropped 90 in a
   collection to the horizon that all had, so they were older than that horizon. The next collection, a minute after the load ended, made all equal.
-  docs/promises.md allows that under a policy. The checker asks for equal digests within 60 s, and was left so. We did not compare the digests from the horizon on.
+  docs/guarantees.md allows that under a policy. The checker asks for equal digests within 60 s, and was left so. We did not compare the digests from the horizon on.
 - The tenth got 268 answers of 429 in all as it came back from the freeze and the cut.
 
 ### Ten times the peak
@@ -253,7 +253,7 @@ are mixed with collecting. After that the time went on the nodes that had yet to
 took up to a minute, **and 61 nodes refused reads on a quiet lab**, for up to 49 s (three were the wiped ones). Honest peers were shunned 341 times.
 
 We infer that these nodes too were being searched by all that had collected, but took no profile. They were ready at first, so the limit of e6d4de8 would not have held from the start.
-**No heal at this size has run on e6d4de8.** Nor did we compare digests from the horizon on, which is all that docs/promises.md asks within 60 s; a node that refuses reads fails that too.
+**No heal at this size has run on e6d4de8.** Nor did we compare digests from the horizon on, which is all that docs/guarantees.md asks within 60 s; a node that refuses reads fails that too.
 
 9b13445 made the limit hold on ready nodes too. We tried it on one quiet machine of 32 cores: 160 nodes, 3,000 claims a second, a split of 55 s, and a policy that bites only in the heal.
 **That lab is too small to show the fault, and it found a crash.**

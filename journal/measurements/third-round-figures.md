@@ -2,7 +2,7 @@
 
 ## The problem
 
-The aims were that a slow machine should slow only itself, at half of JetStream's CPU, and that the main job should hold on a full store. [The manual](../../docs/performance.md)
+The aims were that a slow machine should slow only itself, at half of JetStream's CPU, and that the main job should hold on a full store. [The manual](../../docs/internals/performance.md)
 gives one figure for each thing. This entry has the runs behind them, with their aims and commits, and then the figures that they replaced.
 
 "Quiet" is a virtual machine with 32 Zen 3 vCPUs and no AVX-512 that ran nothing else. 6bb436f is 0.2.0. Several numbers in a cell are separate runs. Where 6bb436f has three, the two ran in turn.

@@ -1,4 +1,4 @@
-"""Small files that travel in a claim, such as a crash's input. docs/api.md defines their form."""
+"""Small files that travel in a claim, such as a crash's input. docs/reference/api.md defines their form."""
 
 import base64
 import hashlib

@@ -203,7 +203,7 @@ func (r *Run) sample(node int) {
 	}
 }
 
-// summed reads a block as docs/formats.md says. The version of one that cannot be read is 0.
+// summed reads a block as docs/reference/formats.md says. The version of one that cannot be read is 0.
 func summed(block httpapi.Block) history.Block {
 	const version, after = 0, 15
 	sum := sha256.Sum256(block.Payload)

@@ -163,7 +163,7 @@ func TestOnlyBlocksAndKeysLieInTheFrame(t *testing.T) {
 	}
 }
 
-// The frame is the example in docs/protocol.md.
+// The frame is the example in docs/internals/protocol.md.
 func TestTheLayoutIsAsDocumented(t *testing.T) {
 	frame := frameOf(&Stream{Through: 300, Heartbeat: &Heartbeat{Clock: 9, Echo: 7, Ready: true, Members: []byte{5}, Ages: []byte{1, 0, 4}}})
 	const want = "0000001a" + "06" + "08ac02" + "1a0e" + "0809" + "1007" + "1801" + "4a0105" + "5203010004" + "fa0780808000"

@@ -1,6 +1,6 @@
 // Labcheck loads a running lab, records what its clients sent and got, audits
 // what the nodes hold, and checks the record against the promises. Faults come
-// from outside; it only needs to reach every node's API. docs/checking.md says
+// from outside; it only needs to reach every node's API. docs/internals/checking.md says
 // how to use it.
 //
 // It exits with 0 if every promise was kept, 1 if one was broken, and 2 if it could not tell.
