@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the nodes to be scraped as job "echomem".
-# docs/operations.md says what to do about each.
+# docs/troubleshooting.md says what to do about each.
 groups:
   - name: echomem
     rules:

@@ -61,9 +61,12 @@ func guideScript(t *testing.T, guide, checks string) string {
 	return script.String()
 }
 
+// The lab meets the troubles of troubleshooting.md before it loses every machine.
 func TestTheOperationsGuide(t *testing.T) {
 	t.Parallel()
-	followGuide(t, useArchive(read(t, "../docs/operations.md"), archive(t)), read(t, "testdata/checks.sh"),
+	const loss = "\n## Back up and restore\n"
+	guide := strings.Replace(read(t, "../docs/operations.md"), loss, read(t, "../docs/troubleshooting.md")+loss, 1)
+	followGuide(t, useArchive(guide, archive(t)), read(t, "testdata/checks.sh"),
 		[]int{http.StatusServiceUnavailable, http.StatusFound})
 }
 

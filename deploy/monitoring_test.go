@@ -53,7 +53,7 @@ func servedMetrics(t *testing.T) string {
 func TestEveryMetricThatWeNameIsServed(t *testing.T) {
 	t.Parallel()
 	served := servedMetrics(t)
-	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operations.md"} {
+	for _, file := range []string{"alerts.yml", "dashboard.json", "../docs/operations.md", "../docs/troubleshooting.md"} {
 		names := metricName.FindAllString(read(t, file), -1)
 		if len(names) == 0 {
 			t.Errorf("%s names no metric", file)
@@ -68,7 +68,7 @@ func TestEveryMetricThatWeNameIsServed(t *testing.T) {
 
 func TestEveryAlertHasAdviceAndATest(t *testing.T) {
 	for _, alert := range alertName.FindAllStringSubmatch(read(t, "alerts.yml"), -1) {
-		for _, file := range []string{"../docs/operations.md", "testdata/alerts_test.yml"} {
+		for _, file := range []string{"../docs/troubleshooting.md", "testdata/alerts_test.yml"} {
 			if !strings.Contains(read(t, file), alert[1]) {
 				t.Errorf("%s does not mention %s", file, alert[1])
 			}

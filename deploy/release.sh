@@ -30,7 +30,7 @@ for architecture in "${architectures[@]}"; do
 		-ldflags "-s -w -X tallowreach.example/echomem/internal/release.stamped=$version" -o "$stage/$name/echomem" ./cmd/echomem
 	cp -r "$source"/{README.md,CHANGELOG.md,LICENSE,docs} "$stage/$name/"
 	cp "$source"/claim/testdata/vectors.json "$stage/$name/claim/testdata/"
-	cp "$source"/deploy/{Containerfile,echomem.service,alerts.yml,dashboard.json} "$stage/$name/deploy/"
+	cp "$source"/deploy/{Containerfile,echomem.service,lab.sh,alerts.yml,dashboard.json} "$stage/$name/deploy/"
 	cp "$source"/python/pyproject.toml "$stage/$name/python/"
 	cp "$source"/python/echomem/{*.py,py.typed} "$stage/$name/python/echomem/"
 	cp "$source"/python/examples/*.py "$stage/$name/python/examples/"

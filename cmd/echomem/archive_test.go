@@ -34,7 +34,7 @@ func TestReadingAnArchiveLeavesTheLiveLabAlone(t *testing.T) {
 	shell.Stdin = strings.NewReader(`
 		echomem observe archived-crash seen >/dev/null
 		echomem retain --claims 1000 --yes --authority lab/authority.key
-		echomem export lab.jsonl
+		echomem backup archive
 		` + string(recipe) + `
 		# By now it has either met the live nodes, or says that it cannot.
 		for _ in $(seq 300); do echomem status 2>&1 | grep -E 'do not answer|3 of 3 nodes' && break; sleep 0.1; done

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What must hold around each section of docs/operations.md. The test calls
+# What must hold around each section of docs/operations.md and troubleshooting.md. The test calls
 # before_SECTION_N ahead of its Nth block, and after_SECTION behind its last.
 
 fail() {

@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2329
-# Runs the functions of docs/operations.md with a command that fails, or a connection that ends early.
+# Runs the functions of lab.sh with a command that fails, or a connection that ends early.
 
 failed=0
 rack1=$MACHINES/rack1
@@ -40,4 +40,9 @@ CUT=12 keeps "$rack1/usr/local/bin/echomem" send_program rack1
 succeeds send_program rack1
 CUT=12 keeps "$rack1/var/lib/echomem/agents/operator.key" send_agent operator rack1
 succeeds send_agent operator rack1
+
+# An upgrade stops at the first node that fails, and does not take an unknown roster for an empty one.
+echomem() { [[ $FAILS != roster ]] && echo '{"nodes": [{"name": "rack1"}, {"name": "rack2"}]}'; }
+wait_ready() { :; }
+for step in roster restart; do FAILS=$step keeps "$MACHINES/rack2" upgrade_nodes; done
 exit $failed

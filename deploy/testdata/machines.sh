@@ -12,6 +12,7 @@ ssh() {
 		mkdir -p "$MACHINES/$machine$path"
 		command=${command//$path/$MACHINES/$machine$path}
 	done
+	command=${command//127.0.0.1:7400/$(api_of rack1)} # in lab.sh, which the test does not rewrite
 	ROOT=$MACHINES/$machine PATH=$MACHINES/$machine/usr/local/bin:$PATH bash -c "${command//$(api_of rack1)/$(api_of "$machine")}"
 }
 
