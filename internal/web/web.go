@@ -2,6 +2,15 @@
 //
 // The page's files contain no claim content and need no token. Its script asks
 // the reader for one, and gets everything that it shows from the HTTP API.
+//
+// The folder page is plain JavaScript with JSDoc types, embedded as it is. It lays out drawings
+// with dagre (MIT), copied into page/dagre with its licence. To check a change:
+//
+//	(cd internal/web && npm ci && npm run check)
+//	go test ./internal/web -screenshots /tmp
+//
+// The tests skip without Chromium or Chrome, unless ECHOMEM_REQUIRE_BROWSER=1. The screenshot
+// claim.png is the manual's docs/page.png.
 package web
 
 import (

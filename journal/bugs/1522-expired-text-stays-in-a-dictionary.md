@@ -1,6 +1,6 @@
 # 1522. Expired text stays in a dictionary
 
-The [threat model](../../docs/threat-model.md) says that a claim's bytes stay until it has expired and its file is rewritten. A model that tested the packed log published 9,000 claims,
+The [threat model](../../docs/guarantees.md#limits) says that a claim's bytes stay until it has expired and its file is rewritten. A model that tested the packed log published 9,000 claims,
 of which 2,648 were old and had a password each. A policy dropped those. 432 of the passwords were still whole in each node's dictionary, where `zstd -dc` shows them, and a restart changed nothing.
 0.3.0 left none in the files that it rewrote.
 

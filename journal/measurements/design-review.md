@@ -64,7 +64,7 @@ The last fix raises the cost of reading a 700-byte block for a peer from about 0
 the fix, because the tests' 8 KiB segments cut reading ahead short.
 
 Left as they are, and known from reading alone: a flooding peer can keep a node's one pull or cause its 429s, which the
-[threat model](../../docs/threat-model.md#limits) now says; and a node does not log that the kernel refused it BBR.
+[threat model](../../docs/guarantees.md#limits) now says; and a node does not log that the kernel refused it BBR.
 
 ## A third reading, after the mesh and the store were rebuilt
 

@@ -1,6 +1,22 @@
 // Package importer publishes the requests in a JSON Lines file, the results in
 // a SARIF report, or the faults in a sanitizer's log. It only reads and batches:
 // the node judges every request.
+//
+// A file is SARIF if its name ends in .sarif or .sarif.json, or it starts with an object that has a
+// list of runs, or only SARIF's members. It is a log if a project is given, or if a crash report
+// starts in its first 64 KiB and most lines there are no requests. Otherwise it is JSON Lines.
+//
+// All that one command publishes within an hour is dated by its start, so that of forty agents who
+// import one folder at once, one is first with every run. A report from a pipe is dated as it is
+// read if that is over 5 s later, or if its finding has been resolved since.
+//
+// A fault that a log reports several times is observed under the run of each report. So a part of
+// the log is a copy, and a crash that comes back in a growing log reopens a resolved finding. Under
+// --run, the file's own run becomes the claim's report.
+//
+// A JSON line with no time is skipped if its claim from an earlier import was retracted or voided.
+// It is known by its run, or else by its place in a file that has not been touched since. A line
+// from a pipe is known only by its run or its own key.
 package importer
 
 import (

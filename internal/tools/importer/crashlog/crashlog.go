@@ -4,6 +4,23 @@
 // A fault's name holds nothing that changes from one run, checkout or compiler to
 // the next, so two agents that hit one bug give it one name. It is a function of the
 // log and the user's Options alone.
+//
+// Parameters, type arguments and Rust's hashes are dropped. Ways to stop or allocate, such as die
+// or xmalloc, are kept beside the program's three functions. Endless recursion is named by the
+// functions that recur, and the sides of a race are in order of name. The abort that follows a
+// panic is the same fault.
+//
+// gcc gives no scope to a C++ function that only its own file can call, and Go renames a closure
+// whose maker is inlined. So these are known by their file and bare name, and two of one name with
+// the same callers are one fault. One bug may still get two names. gcc and clang differ on a static
+// function that another file calls through a pointer, or whose namespace is named as a class would
+// be. Go's plain and debug builds differ on a later closure of a function that only one of them
+// inlines. _FORTIFY_SOURCE may abort before AddressSanitizer sees an overflow, and a time-out is
+// named by where the program happened to be.
+//
+// A report's run is a hash of its top frames, and of the process id, addresses and sizes down to
+// them. UBSan without a stack may print none of these, so the program's last line before the report
+// is then a part of the run. A panic's run includes the process id of the abort that follows it.
 package crashlog
 
 import (

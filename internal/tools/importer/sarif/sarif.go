@@ -3,6 +3,24 @@
 // A result's subject depends on which bug it is, never on how the report spells
 // it or where the scan ran: its project, tool, rule and place each have one
 // spelling. That is what lets two agents' scans meet in one finding.
+//
+// A tool's name is in lower case, with no version: "GNU C17" is gcc. A path's root is the first
+// that applies of --rebase (the longest match), --root, the repository's mappedTo, the report's
+// base (such as SRCROOT) and an image's /. A --rebase that matches nothing is an error.
+//
+// After the path comes a stable fingerprint, or else a position, or else a logical location. If
+// results of one report would still share a subject, each gains what differs among them, so that
+// one bug never takes another's count. A position then comes with a hash of all of theirs, so those
+// findings start afresh when any of them moves. Results that differ only in their message are one
+// finding.
+//
+// A run is named by its automationDetails.guid, or else by a hash of the tool's name, the times of
+// its invocations, and each result's rule, message and locations. The order of results and what a
+// CI adds, such as categories, provenance and fingerprints, do not change it.
+//
+// A body is the result's message with its arguments filled in, or else its rule's description. Any
+// part of an address may be a secret, so a word with one of / \ @ ? # & ; % is masked, unless it is
+// the result's own rule or path, or has a form such as &buf or lodash@4.17.20.
 package sarif
 
 import (
