@@ -13,7 +13,7 @@ type Explanation struct {
 	Count          int              `json:"count"`
 	Standing       int              `json:"standing" doc:"The counted origins with a root that was not withdrawn. For a finding it equals count."`
 	OwnEvidence    int              `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
-	Witnesses      []Testimony      `json:"witnesses"`
+	Witnesses      []Testimony      `json:"witnesses" doc:"One claim for each counted origin."`
 	SeenSince      []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding, the latest claim of each origin in its open_count."`
 	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
 	Uncounted      []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
@@ -25,7 +25,7 @@ type Explanation struct {
 	Links          []Link           `json:"links,omitempty" doc:"The links that join its subject's group, and then those of its subject that do not hold yet."`
 	GroupTooLarge  bool             `json:"group_too_large,omitzero" doc:"Links connect more than 256 subjects, so none of them is joined."`
 	Alike          []Finding        `json:"alike,omitempty" doc:"Up to 10 findings with its verdict that are not joined with it, and whose subjects differ only in a line or a caller."`
-	More           bool             `json:"more,omitzero" doc:"A list was cut, for size. The counts are still exact."`
+	More           bool             `json:"more,omitzero" doc:"A list was cut, at limit items or 4 MiB. The counts are still exact."`
 	View
 }
 

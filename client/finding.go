@@ -5,10 +5,10 @@ import "time"
 // Finding is one statement: a subject and a verdict, or a subject and a body
 // where there is no verdict.
 type Finding struct {
-	ID       string    `json:"id"`
-	Subject  string    `json:"subject"`
-	Verdict  string    `json:"verdict"`
-	Body     string    `json:"body"`
+	ID       string    `json:"id" doc:"64 hex digits, the same on every node."`
+	Subject  string    `json:"subject" doc:"What it is about. A link has the lesser of its two subjects here."`
+	Verdict  string    `json:"verdict" doc:"What is said of the subject. It may be empty."`
+	Body     string    `json:"body" doc:"Empty if there is a verdict, or if it is withheld."`
 	Count    int       `json:"count" doc:"The distinct origins that have a standing claim in it. Escalate on this."`
 	Cited    int       `json:"cited" doc:"The distinct origins at or beneath any of its claims."`
 	Claims   int       `json:"claims" doc:"The naive number of messages."`
@@ -24,10 +24,10 @@ type Finding struct {
 	ResolvedBy string    `json:"resolved_by,omitempty" doc:"That resolve's origin."`
 
 	CitedWithdrawn int  `json:"cited_withdrawn,omitzero" doc:"The cited origins that are not counted, and have withdrawn all their observations beneath its derivations. Not in a watch's events."`
-	CitedUnchecked bool `json:"cited_unchecked,omitzero" doc:"Too much lies beneath its derivations to give cited_withdrawn. Explain one of them."`
+	CitedUnchecked bool `json:"cited_unchecked,omitzero" doc:"Over 10,000 claims lie beneath its derivations, so cited_withdrawn is not given. Explain one of them."`
 
 	JoinedCount     int    `json:"joined_count" doc:"count, over the findings with this verdict of all the subjects that links join. An origin or a run counts once."`
-	JoinedOpenCount int    `json:"joined_open_count" doc:"open_count, likewise."`
+	JoinedOpenCount int    `json:"joined_open_count" doc:"open_count, over the same findings as joined_count."`
 	Group           *Group `json:"group,omitempty" doc:"Absent unless it is joined with another finding."`
 
 	SameAs string `json:"same_as,omitempty" doc:"Only in a link, which says that this and subject are one bug."`
@@ -52,7 +52,7 @@ type Version struct {
 	Loosened   time.Time `json:"loosened,omitzero" doc:"Claims from before it may have expired under a policy that has been loosened since."`
 	LoosenedAt time.Time `json:"loosened_at,omitzero" doc:"When the last looser policy was signed. It tells one loosening from another."`
 
-	ByNode map[string]Share `json:"by_node,omitempty" doc:"Its claims, by the name of the node on which they were signed."`
+	ByNode map[string]Share `json:"by_node,omitempty" doc:"The finding's claims, by the name of the node on which they were signed. A withdrawn conclusion counts once here."`
 }
 
 // Share is one node's part of a Version.

@@ -20,17 +20,17 @@ const (
 
 // Status describes a node.
 type Status struct {
-	Node          string     `json:"node"`
-	Version       string     `json:"version"`
+	Node          string     `json:"node" doc:"The node's name."`
+	Version       string     `json:"version" doc:"Its release."`
 	FeatureLevel  int        `json:"feature_level" doc:"The lab's. No node writes or sends anything of a higher one."`
 	Authority     string     `json:"authority" doc:"The public key that signs the lab's records, in hex. A proof is checked against it."`
 	Agent         string     `json:"agent" doc:"The agent whose token made the call."`
-	ReadOnly      bool       `json:"read_only,omitzero" doc:"That token cannot publish."`
+	ReadOnly      bool       `json:"read_only,omitzero" doc:"The caller's token cannot publish."`
 	Retired       bool       `json:"retired" doc:"The node is off the roster, so no other's answer or health covers it."`
 	Zone          string     `json:"zone,omitempty" doc:"The site that it has announced."`
 	Ephemeral     bool       `json:"ephemeral" doc:"It may vanish: it has no vote, and permanent nodes keep its claims."`
 	ZonesRequired bool       `json:"zones_required,omitzero" doc:"In this lab a 201 means flushed in two zones."`
-	State         State      `json:"state" enum:"ready,catching_up"`
+	State         State      `json:"state" enum:"ready,catching_up" doc:"It refuses reads while it is catching_up."`
 	Reason        string     `json:"reason,omitempty" doc:"Why it is catching up."`
 	Warnings      []string   `json:"warnings" doc:"What an operator should know now, in plain words."`
 	LabTime       time.Time  `json:"lab_time,omitzero" doc:"The time by which it dates claims now: its own, unless the lab outvotes that."`
@@ -41,23 +41,23 @@ type Status struct {
 	Policy        *Policy    `json:"policy" doc:"What the lab keeps; null if it keeps all."`
 	Claims        uint64     `json:"claims" doc:"Accepted claims alone."`
 	Expired       uint64     `json:"expired" doc:"It changes whenever the node drops claims under a policy."`
-	Pending       uint64     `json:"pending"`
-	Findings      uint64     `json:"findings"`
-	Digest        string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims, enrolments and revocations are."`
+	Pending       uint64     `json:"pending" doc:"The claims that wait here for a parent."`
+	Findings      uint64     `json:"findings" doc:"The findings that it holds."`
+	Digest        string     `json:"digest" doc:"Equal on two nodes exactly when their accepted claims and their records are, addresses and retirements aside."`
 	// Digest is made of these two, which tell what it is that differs.
 	ClaimsDigest     string `json:"claims_digest" doc:"The part of digest that covers the accepted claims."`
 	MembershipDigest string `json:"membership_digest" doc:"The part of digest that covers the enrolments and revocations."`
 	View
 	EphemeralSlots    int    `json:"ephemeral_slots" doc:"The lab's ephemeral nodes, which connected and roster leave out."`
-	EphemeralRunning  int    `json:"ephemeral_running" doc:"Those of them that run within this node's reach."`
-	PeerBytesSent     uint64 `json:"peer_bytes_sent"`
-	PeerBytesReceived uint64 `json:"peer_bytes_received"`
+	EphemeralRunning  int    `json:"ephemeral_running" doc:"The ephemeral nodes that run within this node's reach."`
+	PeerBytesSent     uint64 `json:"peer_bytes_sent" doc:"Since it started."`
+	PeerBytesReceived uint64 `json:"peer_bytes_received" doc:"Since it started."`
 	Uplink            string `json:"uplink" doc:"The node above this one in the first tree; empty at its root."`
-	SecondUplink      string `json:"second_uplink" doc:"The same for the second tree."`
-	Children          int    `json:"children"`
-	LinkChanges       uint64 `json:"link_changes"`
-	DiskFree          uint64 `json:"disk_free"`
-	DiskFull          bool   `json:"disk_full"`
+	SecondUplink      string `json:"second_uplink" doc:"The node above this one in the second tree; empty at its root."`
+	Children          int    `json:"children" doc:"The nodes whose uplink it is."`
+	LinkChanges       uint64 `json:"link_changes" doc:"How many uplinks it has taken."`
+	DiskFree          uint64 `json:"disk_free" doc:"Bytes left on the store's disk."`
+	DiskFull          bool   `json:"disk_full" doc:"It refuses claims for lack of space."`
 }
 
 // Health says that a node's process is up and its store is sound.

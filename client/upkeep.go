@@ -52,9 +52,9 @@ func (c *Client) Agents(ctx context.Context, limit int) (Agents, error) {
 type Falls struct {
 	Claims   int      `json:"claims" doc:"The observations and derivations that it would cover."`
 	Total    int      `json:"total" doc:"The findings whose count would fall."`
-	Findings []Fall   `json:"findings" doc:"Up to 1,000 of them, highest count first."`
+	Findings []Fall   `json:"findings" doc:"Up to 1,000 of the findings whose count would fall, highest count first."`
 	Raised   int      `json:"raised" doc:"The findings whose count or open count would rise, as when a retraction or a resolve is withdrawn."`
-	Misdated Misdated `json:"misdated,omitzero" doc:"For a void: what the agent made in the span, but dated outside it. The figures above include its spans."`
+	Misdated Misdated `json:"misdated,omitzero" doc:"For a void: what the agent made in the span, but dated outside it. The other figures include its spans."`
 	View
 }
 
@@ -113,8 +113,8 @@ type Bound struct {
 // Policy is the Retention that a lab follows. Its lengths of time are as time.ParseDuration reads them.
 type Policy struct {
 	Claims    int       `json:"claims" doc:"This many of the newest claims are kept."`
-	AtLeast   string    `json:"at_least" doc:"And all that are younger than this, such as 24h0m0s."`
-	KeepCount int       `json:"keep_count" doc:"And the findings with at least this count; 0 keeps none for its count."`
+	AtLeast   string    `json:"at_least" doc:"All claims that are younger than this are kept, such as 24h0m0s."`
+	KeepCount int       `json:"keep_count" doc:"The findings with at least this count are kept; 0 keeps none for its count."`
 	Step      string    `json:"step" doc:"What the horizon is a multiple of."`
 	Grace     string    `json:"grace" doc:"How long a new policy waits before its first drop, and a drop waits for an absent node."`
 	Now       bool      `json:"now,omitzero" doc:"It was signed with --now, and so began to drop at once."`
@@ -134,21 +134,21 @@ func (p Policy) Retention() (Retention, error) {
 type Expiry struct {
 	Horizon *time.Time `json:"horizon" doc:"Null if nothing would go."`
 	Claims  uint64     `json:"claims" doc:"The claims that would go."`
-	Bytes   uint64     `json:"bytes" doc:"Their size."`
+	Bytes   uint64     `json:"bytes" doc:"The size of the claims that would go."`
 	Kept    uint64     `json:"kept" doc:"The claims that would stay."`
-	KeptOld uint64     `json:"kept_old" doc:"Those of them from before the horizon."`
+	KeptOld uint64     `json:"kept_old" doc:"The claims from before the horizon that would stay."`
 	Holders []Holder   `json:"holders" doc:"The claims that keep the most old ones, most first."`
 
 	KeptNow      uint64 `json:"kept_now" doc:"The claims that the present policy keeps: all, if there is none."`
-	NewlyDropped uint64 `json:"newly_dropped" doc:"Those of them that would go."`
+	NewlyDropped uint64 `json:"newly_dropped" doc:"Those of kept_now that would go."`
 
 	FarHorizon *time.Time `json:"far_horizon,omitempty" doc:"With a total, the time before which no finding would be kept for its count."`
 	LevelsOff  bool       `json:"levels_off" doc:"The store would stop growing, but for what retractions and voids keep."`
-	Needs      []string   `json:"needs,omitempty" doc:"If not, the values that the policy lacks for that: total, reach or both."`
+	Needs      []string   `json:"needs,omitempty" doc:"The values that the policy lacks to level off: total, reach or both."`
 
 	OldClaimsPerDay uint64     `json:"old_claims_per_day" doc:"How fast the older claims that stay are growing."`
-	OldBytesPerDay  uint64     `json:"old_bytes_per_day" doc:"The disk that they take."`
-	DiskFullAt      *time.Time `json:"disk_full_at" doc:"When that fills this node's disk; null if not within a century."`
+	OldBytesPerDay  uint64     `json:"old_bytes_per_day" doc:"The disk that old_claims_per_day take."`
+	DiskFullAt      *time.Time `json:"disk_full_at" doc:"When the older claims that stay would fill this node's disk; null if not within a century."`
 	View
 }
 
@@ -157,7 +157,7 @@ type Holder struct {
 	ID      string `json:"id"`
 	Agent   string `json:"agent"`
 	Subject string `json:"subject"`
-	Holds   uint64 `json:"holds"`
+	Holds   uint64 `json:"holds" doc:"How many old claims it keeps."`
 }
 
 // PreviewRetain says what a policy would let go. It changes nothing.

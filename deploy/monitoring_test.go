@@ -116,10 +116,10 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 
 func TestEveryMetricThatIsServedIsDescribed(t *testing.T) {
 	t.Parallel()
-	reference := read(t, "../docs/reference/api.md")
+	reference := read(t, "../docs/reference/metrics.md")
 	for _, name := range regexp.MustCompile(`# TYPE echomem_(\w+)`).FindAllStringSubmatch(servedMetrics(t), -1) {
 		if !regexp.MustCompile("`" + name[1] + "[`{]").MatchString(reference) {
-			t.Errorf("api.md lacks the metric %s", name[1])
+			t.Errorf("metrics.md lacks the metric %s", name[1])
 		}
 	}
 }

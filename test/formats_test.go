@@ -40,7 +40,7 @@ const (
 	itemAfter
 )
 
-// signer makes blocks with an agent's key, from docs/reference/formats.md and docs/reference/records.md alone.
+// signer makes blocks with an agent's key, from docs/reference/formats.md alone.
 type signer struct {
 	t              *testing.T
 	key            ed25519.PrivateKey

@@ -25,13 +25,13 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-// firstColumn returns the quoted names in the first column of the tables under a heading of the manual.
+// firstColumn returns the quoted names in the first column of the tables and lists under a heading of the manual.
 func firstColumn(t *testing.T, page, heading string) (names []string) {
 	text, err := os.ReadFile("../docs/" + page)
 	must(t, err)
 	_, section, _ := strings.Cut(string(text), heading+"\n")
 	section, _, _ = strings.Cut(section, "\n#")
-	for _, cell := range regexp.MustCompile(`(?m)^\| [^|]+`).FindAllString(section, -1) {
+	for _, cell := range regexp.MustCompile(`(?m)^(\| [^|]+|- \S+)`).FindAllString(section, -1) {
 		for _, name := range regexp.MustCompile("`([a-z_]+)").FindAllStringSubmatch(cell, -1) {
 			names = append(names, name[1])
 		}
@@ -61,8 +61,8 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 	a.call(http.StatusNotFound, http.MethodGet, "/v1/claims/"+inventedID(1), nil, nil)
 	a.call(http.StatusUnprocessableEntity, http.MethodPost, "/v1/claims", object{}, nil)
 
-	for _, field := range firstColumn(t, "reference/api.md", "### `GET /v1/status`") {
-		if field != "read_only" && field != "reason" && field != "uplink" && field != "second_uplink" { // absent where they do not apply
+	for _, field := range append(firstColumn(t, "reference/fields.md", "### Status"), firstColumn(t, "reference/fields.md", "### Common fields")...) {
+		if field != "far_horizon" && field != "read_only" && field != "reason" && field != "uplink" && field != "second_uplink" { // absent where they do not apply
 			wantFields(t, get[any](a, "/v1/status"), field)
 		}
 	}
@@ -77,7 +77,7 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 
 	scraper := agent{httpapi.Client{Base: "http://" + port, Token: a.Token}, t, ""}
 	metrics := scraper.call(http.StatusOK, http.MethodGet, "/metrics", nil, nil).Body
-	for _, name := range firstColumn(t, "reference/api.md", "## Metrics") {
+	for _, name := range firstColumn(t, "reference/metrics.md", "# Metrics") {
 		if !regexp.MustCompile(`(?m)^echomem_` + name + `(_count)?[ {]`).Match(metrics) {
 			t.Errorf("no metric echomem_%s", name)
 		}

@@ -17,9 +17,13 @@ func init() { commands = append(commands, newClaimsCommand) }
 
 func newClaimsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "claims",
-		Short:   "List claims by agent or time, or those on or about a claim",
-		Long:    "List claims, oldest first. With --agent, --on or --about they come in the order in which the node accepted them.",
+		Use:   "claims",
+		Short: "List claims by agent or time, or those on or about a claim",
+		Long: "List claims, oldest first. With --agent, --on or --about they come in the order in which the node accepted them.\n\n" +
+			"--follow takes no filter, and outlasts restarts of the node and, with --state, its own.\n" +
+			"A claim may come twice, so load by id. A later retraction is a line of its own. The state\n" +
+			"belongs to one node. On another, or if claims expired before they were printed, the\n" +
+			"command stops: start again with a new state file.",
 		Example: "  echomem claims --agent fuzz-2 --since 2h\n  echomem claims --on CLAIM\n  echomem claims --follow --state warehouse.state >> claims.jsonl",
 		Args:    arguments(0, 0),
 	}

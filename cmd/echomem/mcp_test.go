@@ -33,12 +33,18 @@ func startMCPLab(t *testing.T, nodes int) []*cluster.Process {
 
 func startMCPCluster(t *testing.T, nodes int) (*cluster.Cluster, []*cluster.Process) {
 	t.Helper()
+	return startCluster(t, cluster.Plan{Nodes: nodes, AgentsPerNode: 3})
+}
+
+func startCluster(t *testing.T, plan cluster.Plan) (*cluster.Cluster, []*cluster.Process) {
+	t.Helper()
 	binary, err := exec.LookPath("echomem")
 	must(t, err)
-	port, release, err := cluster.ReservePorts(2 * nodes)
+	port, release, err := cluster.ReservePorts(2 * plan.Nodes)
 	must(t, err)
 	t.Cleanup(release)
-	lab, err := cluster.Init(t.TempDir(), cluster.Plan{Nodes: nodes, AgentsPerNode: 3, Hosts: []string{cluster.DefaultHost}, Port: port})
+	plan.Port = port
+	lab, err := cluster.Init(t.TempDir(), plan)
 	must(t, err)
 	processes, err := lab.StartAll(lab.Nodes, cluster.Launch{Binary: binary})
 	must(t, err)

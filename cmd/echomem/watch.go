@@ -40,7 +40,16 @@ func newWatchCommand() *cobra.Command {
 		Long: "Print the findings that stand at a threshold, then each that reaches it or falls below\n" +
 			"it. It outlasts restarts of the node, and misses nothing.\n\n" +
 			"With --state it remembers what it has reported. Started again, on any node, it reports\n" +
-			"only what rose or fell meanwhile.",
+			"only what rose or fell meanwhile. A finding that has expired is reported as fallen. A file\n" +
+			"belongs to one threshold and one running watch. If the watch is killed during a report,\n" +
+			"it makes that one again, with the same report number.\n\n" +
+			"A node may lack claims that the watch has already reported on. Its news then waits until\n" +
+			"it has them or covers the whole lab. Only a rise that rests on a new claim is reported\n" +
+			"at once, so it may be repeated after a split heals.\n\n" +
+			"With --joined it keeps to the finding by which it reported a bug. If two reported bugs\n" +
+			"prove to be one, the younger falls.\n\n" +
+			"--from now skips what its node had accepted when the watch first started, so a node that\n" +
+			"was down may add a report, and loses none.",
 		Example: "  echomem watch --min-count 3 --verdict exploitable\n" +
 			"  echomem watch --state pager.state --exec ./page.sh",
 		Args: arguments(0, 0),

@@ -10,8 +10,8 @@ import (
 )
 
 type findingsParams struct {
-	Search     string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case, but for any that spell the verdict. Brackets and commas part words."`
-	Subject    string `query:"subject"`
+	Search     string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case, but for up to four that spell the verdict. Brackets, commas, semicolons and double quotes part words. Four or more digits also match the start of a finding's id."`
+	Subject    string `query:"subject" doc:"It is normalised as published text is, and finds older spellings too. A link is found by either of its subjects."`
 	Prefix     string `query:"prefix" doc:"The start of the subject."`
 	Verdict    string `query:"verdict"`
 	MinCount   int    `query:"min_count" minimum:"0"`
@@ -35,7 +35,7 @@ type findingParams struct {
 
 type evidenceParams struct {
 	ID    string `path:"id"`
-	Like  string `query:"like" doc:"A hash or a URI. Only the evidence whose hash or URI has the same last 64 bytes, in any letter case."`
+	Like  string `query:"like" doc:"A hash or a URI. Only the evidence whose hash or URI has the same last 64 bytes, in any letter case. A withheld claim is listed, with no text, only if it gave that very URI or hash."`
 	Limit int    `query:"limit" minimum:"1" maximum:"1000" default:"1000"`
 	After string `query:"after" doc:"The next of the page before."`
 }

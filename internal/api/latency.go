@@ -9,7 +9,7 @@ import (
 
 func newLatency(registry *prometheus.Registry) *prometheus.HistogramVec {
 	latency := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "echomem_request_seconds", Help: "Time from a request's headers to the end of its reply or refusal, by call.",
+		Name: "echomem_request_seconds", Help: "Time from a request's headers to the end of its reply or refusal, by the call's id in the OpenAPI document. Streams, exports and imports are left out.",
 		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
 	}, []string{"call"})
 	registry.MustRegister(latency)

@@ -60,7 +60,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 
 	stats := n.Store.Stats()
 	gauge("claims", "Accepted claims.", float64(stats.Claims))
-	gauge("findings", "Findings.", float64(stats.Findings))
+	gauge("findings", "Findings that the node holds.", float64(stats.Findings))
 	gauge("pending_claims", "Claims that wait for an ancestor.", float64(stats.Pending))
 	gauge("pending_bytes", "Size of the pending pool.", float64(stats.PendingBytes))
 	gauge("log_bytes", "Size of the log.", float64(stats.LogBytes))
@@ -81,9 +81,9 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("roster_nodes", "Permanent nodes in the lab.", float64(peers.Roster))
 	gauge("ephemeral", "1 if this node is ephemeral.", oneIf(peers.Ephemeral))
 	gauge("ephemeral_slots", "Ephemeral nodes on the roster, running or not.", float64(peers.Slots))
-	gauge("ephemeral_running", "Those that run within this node's reach.", float64(peers.Filled))
+	gauge("ephemeral_running", "Ephemeral nodes that run within this node's reach.", float64(peers.Filled))
 	gauge("children", "Nodes whose uplink is this node.", float64(peers.Children))
-	gauge("lag_seconds", "The age of synced_at.", peers.Lag.Seconds())
+	gauge("lag_seconds", "The age of synced_at: how far behind its peers the node may be.", peers.Lag.Seconds())
 	counter("link_changes_total", "Uplinks that this node has taken.", float64(peers.LinkChanges))
 	counter("repaired_blocks_total", "Blocks fetched by reconciliation.", float64(peers.Repaired))
 	counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(peers.BytesSent))
@@ -99,7 +99,7 @@ func (n *nodeCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("zones_required", "1 if a 201 means flushed in two zones.", oneIf(view.ZonesRequired()))
 	n.collectAgents(out)
-	gauge("one_copy_claims", "Acknowledged claims that no peer is known to hold.", float64(peers.OneCopy))
+	gauge("one_copy_claims", "Acknowledged claims that no peer is known to hold or, with zones, none in another zone. It is never 0 while there is one, across restarts too.", float64(peers.OneCopy))
 	if self, err := procfs.Self(); err == nil {
 		if status, err := self.NewStatus(); err == nil {
 			gauge("private_memory_bytes", "Resident memory that no file backs.", float64(status.RssAnon))

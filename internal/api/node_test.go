@@ -91,11 +91,11 @@ func documentedCalls(n *testNode) map[string]bool {
 func TestEveryRouteIsDocumentedAndGuarded(t *testing.T) {
 	n := newTestNode(t)
 	calls := documentedCalls(n)
-	reference := string(must(os.ReadFile("../../docs/reference/api.md")))
+	reference := string(must(os.ReadFile("../../docs/reference/api.md"))) + string(must(os.ReadFile("../../docs/reference/fields.md")))
 	for call, needsToken := range calls {
 		method, path, _ := strings.Cut(call, " ")
 		equal(t, call+" needs a token", needsToken, strings.HasPrefix(path, "/v1/"))
-		equal(t, call+" is in docs/reference/api.md", strings.Contains(reference, "`"+call), true)
+		equal(t, call+" is in docs/reference", strings.Contains(reference, "`"+call), true)
 		for _, header := range []string{"", "Bearer ", "Bearer wrong", "Basic " + n.keys["ann"].Token} {
 			reply := n.do(method, path+"?limit=0", nil, "Authorization", header)
 			if needsToken {
@@ -106,9 +106,9 @@ func TestEveryRouteIsDocumentedAndGuarded(t *testing.T) {
 			}
 		}
 	}
-	for _, call := range regexp.MustCompile(`(GET|POST|DELETE) /[\w/{}.]+`).FindAllString(reference, -1) {
+	for _, call := range regexp.MustCompile(`(GET|POST|DELETE) /[\w/{}.]*[\w}]`).FindAllString(reference, -1) {
 		if _, ok := calls[call]; !ok {
-			t.Errorf("%s is in docs/reference/api.md, but not in the OpenAPI document", call)
+			t.Errorf("%s is in docs/reference, but not in the OpenAPI document", call)
 		}
 	}
 }

@@ -4,7 +4,7 @@
 // Membership is a set of signed records that only grows (but for addresses,
 // where a node's latest replaces the rest). Everything else, the roster
 // included, is a function of that set, so nodes that hold the same records
-// agree without talking. docs/reference/records.md gives the format.
+// agree without talking. docs/reference/formats.md gives the format.
 package identity
 
 import (

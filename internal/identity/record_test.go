@@ -71,7 +71,7 @@ func TestWellSignedButWrongRecordsAreRefusedByCause(t *testing.T) {
 	}
 }
 
-// The expected bytes are written out from docs/reference/records.md, without the encoder.
+// The expected bytes are written out from docs/reference/formats.md, without the encoder.
 func TestARecordIsLaidOutAsDocumented(t *testing.T) {
 	authority, agent := sig.NewPrivateKey([32]byte{1}), sig.NewPrivateKey([32]byte{2}).Public()
 	public := authority.Public()

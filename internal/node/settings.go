@@ -28,31 +28,26 @@ const (
 )
 
 // Settings are what an operator may change about a node. They are read at each start.
+// The doc and default tags are the text of docs/reference/settings.md. A zero value stands for the default.
 type Settings struct {
-	Version int    `toml:"version"`
-	API     string `toml:"api" comment:"Where agents reach this node. Keep it on loopback, unless tls_cert and tls_key are set."`
-	Peer    string `toml:"peer" comment:"Where other nodes dial this one. After a change, restart: the node announces it."`
-	// Listen is the socket behind Peer, where that differs, as behind NAT.
-	Listen string `toml:"listen,omitempty"`
-	// Host names the machine, where Peer's host does not: a claim's second copy goes to another host.
-	Host string `toml:"host,omitempty"`
-	// Zone names the site, or whatever else may be lost at once: a claim's second copy goes to another zone.
-	Zone string `toml:"zone,omitempty"`
-	// Metrics is a second HTTP address, which serves /metrics, /healthz and /readyz alone.
-	Metrics string `toml:"metrics,omitempty"`
-	// PendingBytes and PendingBytesPerAgent bound the pending pool. Zero is the store's default.
-	PendingBytes         int64 `toml:"pending_bytes,omitempty"`
-	PendingBytesPerAgent int64 `toml:"pending_bytes_per_agent,omitempty"`
-	// AgentBytesPerSecond and AgentBurstBytes bound what each agent publishes. Zero is the API's default.
-	AgentBytesPerSecond int64 `toml:"agent_bytes_per_second,omitempty"`
-	AgentBurstBytes     int64 `toml:"agent_burst_bytes,omitempty"`
-	// Compress makes the log take a little over half the disk, and a backlog that this node pulls as much of the wire. It is off
-	// because the node then spends about 7 µs more on each claim and 80 µs more to read an old one, and a peer 6 µs more to
-	// send it one. Turn it on where disk or bandwidth is scarcer than CPU. See journal/design/compressed-log.md and cost-of-a-backlog.md.
-	Compress bool `toml:"compress,omitempty"`
-	// TLSCert and TLSKey are PEM files, whose paths start from the node's folder. With them the API is served over TLS.
-	TLSCert string `toml:"tls_cert,omitempty"`
-	TLSKey  string `toml:"tls_key,omitempty"`
+	Version int    `toml:"version" doc:"Required, and must be 1."`
+	API     string `toml:"api" default:"127.0.0.1:7400" doc:"Where HTTP is served. Tokens travel in the clear without TLS, so keep it on loopback or set tls_cert and tls_key." comment:"Where agents reach this node. Keep it on loopback, unless tls_cert and tls_key are set."`
+	Peer    string `toml:"peer" doc:"HOST:PORT, where other nodes dial this one." comment:"Where other nodes dial this one. After a change, restart: the node announces it."`
+	Listen  string `toml:"listen,omitempty" default:"peer, or every interface if that is a DNS name" doc:"The socket for peers, where it differs from peer, as behind NAT."`
+	Host    string `toml:"host,omitempty" default:"the host in peer" doc:"Nodes with the same host are not trusted as each other's second copy. Name the physical machine or the rack here."`
+	Zone    string `toml:"zone,omitempty" default:"none" doc:"The node's site, or whatever else may be lost at once. A claim's second copy goes to another zone."`
+	Metrics string `toml:"metrics,omitempty" default:"off" doc:"A second HTTP address, which serves /metrics, /healthz and /readyz alone."`
+
+	PendingBytes         int64 `toml:"pending_bytes,omitempty" default:"1 GiB" doc:"The budget of the pending pool."`
+	PendingBytesPerAgent int64 `toml:"pending_bytes_per_agent,omitempty" default:"400 MiB" doc:"One agent's share of that budget."`
+	AgentBytesPerSecond  int64 `toml:"agent_bytes_per_second,omitempty" default:"256 KiB" doc:"What one agent may publish steadily. Past that it gets 429. A restore is exempt."`
+	AgentBurstBytes      int64 `toml:"agent_burst_bytes,omitempty" default:"2 GiB" doc:"How much of that rate an agent may save up and publish at once."`
+
+	// Compress is off because it costs both nodes CPU. See journal/design/cost-of-a-backlog.md.
+	Compress bool `toml:"compress,omitempty" default:"false" doc:"Asks peers to compress the backlogs that this node fetches. It does not change the log, which from feature level 3 is always packed."`
+
+	TLSCert string `toml:"tls_cert,omitempty" default:"off" doc:"A PEM file, whose path starts from the node's folder. With it and tls_key the API is served over HTTPS alone. Clients trust a private authority through SSL_CERT_FILE."`
+	TLSKey  string `toml:"tls_key,omitempty" default:"off" doc:"The PEM file of that certificate's key. The node reads both files again every 5 s and on SIGHUP, so a renewal needs no restart."`
 }
 
 // readSettings reads a settings file. The defaults that follow from Peer are left to Settings.at.

@@ -1,4 +1,4 @@
-"""What is sent to a node and what comes back. docs/reference/api.md defines each field."""
+"""What is sent to a node and what comes back. docs/reference/fields.md defines each field."""
 
 import functools
 import types
