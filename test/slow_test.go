@@ -44,7 +44,7 @@ var hindrances = map[string]func(*lab.Lab, ...int) (mend func()){
 }
 
 // BenchmarkSlowMachine hinders one node, or a twentieth of them, in mid-run, and prints what the others' agents saw.
-// It fails only if a promise was broken. docs/internals/checking.md explains the figures.
+// It fails only if a promise was broken. test/cmd/README.md explains the figures.
 func BenchmarkSlowMachine(b *testing.B) {
 	for _, way := range slices.Sorted(maps.Keys(hindrances)) {
 		for _, place := range []string{"root", "second", "inner", "leaf", "twentieth"} {

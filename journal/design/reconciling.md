@@ -21,7 +21,7 @@ These figures come from throwaway prototypes, on 10 million ids in memory, and w
 
 ## The two that were built
 
-**The range tree** (f409204) is described in docs/internals/reconciling.md. It differs from the prototype in four ways: 8-byte
+**The range tree** (f409204) is described in docs/internals/protocol.md. It differs from the prototype in four ways: 8-byte
 prints under a salt for each pull, in place of 32-byte hashes; splitting inside a leaf; sending our prints so that the peer
 lists only what we lack; and skipping digits that all of a span's ids share. That took 10 recent differences from the prototype's
 8.6 kB to 1.3 kB, and 1,000 scattered from 1.4 MB to 0.52 MB, on twice the ids. The four were not measured apart.

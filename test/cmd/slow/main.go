@@ -1,7 +1,7 @@
 //go:build linux
 
 // Slow makes one node's disk, link or process slow for a time, on the machine where that node runs.
-// It prints the note that tells labcheck so. docs/internals/checking.md says how to use it.
+// It prints the note that tells labcheck so. test/cmd/README.md says how to use it.
 package main
 
 import (
