@@ -138,6 +138,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A pager that can be killed and moved](design/paging.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
+- [Halving the operator's pages](design/the-operators-pages.md)
 - [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
 
 ### Spreading claims
@@ -163,6 +164,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Structure
 
+- [A generated reference](design/a-generated-reference.md)
 - [Old names and commits](design/old-names-and-commits.md)
 - [One hash table, one reader of streams, one traffic package](design/one-of-each.md)
 
@@ -195,6 +197,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Following citations backwards](design/following-citations-backwards.md)
 - [A full store](design/full-store.md)
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
+- [Layouts and membership rules at feature level 3](design/layouts-at-level-3.md)
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)
 - [Mending the index in place](design/mending-the-index.md)
 - [Mending the log](design/mending-the-log.md)
@@ -223,6 +226,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [What the fixes cost together](measurements/cost-of-the-fixes.md)
 - [Where a claim's CPU went](measurements/cpu-per-claim.md)
 - [A thousand nodes on one machine](measurements/crowded-machine.md)
+- [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)

@@ -1,7 +1,10 @@
-# Performance
+# Figures of earlier builds
 
-What a lab costs, how fast it is, and how to measure that yourself. A range spans three runs, unless the text says otherwise. Shared hosts move CPU
-figures by up to half from one hour to the next, so compare only within a table. [The journal](../journal/measurements/third-round-figures.md) has each run, with its commit. They were measured before this release's last fixes, which [made the index larger, and some lists slower](../journal/measurements/cost-of-the-fixes.md).
+This is the manual's page on performance as it stood at 2ee35f43, before it was cut down to [current figures](../../docs/internals/performance.md). Most of it was measured on the way to 0.3.0 (1a5a7f9),
+which is what "this release" means below. The sections on overload, watchers and packing, and the lines on the index's size, a leaf and 46 million claims, are from later builds.
+
+A range spans three runs, unless the text says otherwise. Shared hosts move CPU
+figures by up to half from one hour to the next, so compare only within a table. [The journal](third-round-figures.md) has each run, with its commit. They were measured before this release's last fixes, which [made the index larger, and some lists slower](cost-of-the-fixes.md).
 
 | Name below | Hardware |
 | --- | --- |
@@ -38,18 +41,18 @@ Those bodies have only 8,000 words. To measure bytes, use `--text mix`: equal pa
 | echomem 0.2.0 | 31-32 | 197-201 | 29-37 |
 | NATS JetStream, fetching every 150 ms | 35-40 | 1,700-3,200 | |
 
-A claim costs about 0.8 of JetStream's CPU, whose row is from a second set of runs, and 0.93 of 0.2.0's. About 3 µs of that gain comes from [larger tables for signatures](architecture.md#signatures),
+A claim costs about 0.8 of JetStream's CPU, whose row is from a second set of runs, and 0.93 of 0.2.0's. About 3 µs of that gain comes from [larger tables for signatures](../../docs/internals/architecture.md#signatures),
 which a lab of over 640 agents does not get. There a claim costs about what it did in 0.2.0, which had no second tree to carry claims round [a slow machine](#a-slow-machine).
 
 JetStream is the cheapest other system that we found. It carries the same payloads, verifies each signature and
-writes to Pebble. It takes no HTTP, never fsyncs, keeps no counts, and falls seconds behind in a burst. [The journal](../journal/measurements/measuring.md) says how it is tuned.
+writes to Pebble. It takes no HTTP, never fsyncs, keeps no counts, and falls seconds behind in a burst. [The journal](measuring.md) says how it is tuned.
 
 A signature in a batch of 200 costs about 2 µs with AVX-512 IFMA, and 6.5 with AVX2, where the library takes 15 (`go test ./claim/sig -bench Batch`).
 
 ## On real machines
 
 800 nodes and 4,000 agents on 50 machines, under the usual load with retractions and a policy of expiry. This is one run, with delays from 64 nodes.
-It was made on an earlier build of this release. Traffic went through tunnels that use the machines' own cores, with packets of up to 60,000 bytes. [The journal](../journal/measurements/real-machines.md) has the method in full.
+It was made on an earlier build of this release. Traffic went through tunnels that use the machines' own cores, with packets of up to 60,000 bytes. [The journal](real-machines.md) has the method in full.
 
     echomem cluster init --dir lab --nodes 800 --hosts H1,H2,... --api-on-hosts     # then serve each on its host
     go run ./test/cmd/labcheck -cluster lab/cluster.json -feeds 64
@@ -73,7 +76,7 @@ publishes, in a run of about 600,000. Nearly all were 429s in five seconds just 
 ## A slow machine
 
 60 nodes under the usual load, on tmpfs on the quiet machine. The first tree's root turns slow for 10 s. The figures are the worst other node's, from that moment on, and leave out claims that
-were published on a slow node, with their descendants. Before the fault the delay is about 190 ms. [Checking](checking.md#measuring-a-slow-machine) has the other faults and places.
+were published on a slow node, with their descendants. Before the fault the delay is about 190 ms. [The tests' README](../../test/cmd/README.md#measuring-a-slow-machine) has the other faults and places.
 
     go test ./test -run '^$' -bench 'SlowMachine/(disk|link|process)/root' -benchtime 1x -nodes 60 -calm 6s -slow 10s -seed 9730 | grep ^slow
 
@@ -85,7 +88,7 @@ were published on a slow node, with their descendants. Before the fault the dela
 
 No other node refused a publish or a read. The last two columns are one run, without the fault's first 10 s (`twentieth` for `root`, and `-slow 18s`).
 
-In a lab of 100, any node [names a sick one](operations.md#find-a-sick-machine) within about 10 s. A slow link takes longest (`go test ./test -run NamesTheSick -long -v`, on 8 cores).
+In a lab of 100, any node names a sick one within about 10 s. A slow link takes longest (`go test ./test -run NamesTheSick -long -v`, on 8 cores).
 
 ## Overload
 
@@ -135,7 +138,7 @@ A node on one core of a busy Xeon takes half of 1,333 new claims a second and st
 | The same with `witnesses=false` | 11,700-16,400 a second |
 
 Past that, watchers wait and new claims do not. A crowd that is behind catches up slowly: 1,000 watchers were up to 4 s late after an import of 12,000 claims, and over 25 s after 40,000.
-[The journal](../journal/bugs/1013-watches-share-their-work.md) has the runs.
+[The journal](../bugs/1013-watches-share-their-work.md) has the runs.
 
 ## Many nodes on one machine
 
@@ -159,7 +162,7 @@ The other nodes' delay does not rise meanwhile. At those rates 200 million claim
 
 ## Healing a split
 
-A heal is bound by CPU, and takes time in proportion to the claims that each side lacks. Meanwhile each node goes on covering its own side. On 200 nodes of one machine, a heal took 1.3 to 1.7 times [a node's own work](../journal/design/where-a-heals-time-goes.md).
+A heal is bound by CPU, and takes time in proportion to the claims that each side lacks. Meanwhile each node goes on covering its own side. On 200 nodes of one machine, a heal took 1.3 to 1.7 times [a node's own work](../design/where-a-heals-time-goes.md).
 
     TMPDIR=/dev/shm unshare -rn heal -minutes 60 -fill 50000 -findings 0 -seed 9720      # needs 17 GB there
 
@@ -168,14 +171,14 @@ A heal is bound by CPU, and takes time in proportion to the claims that each sid
 | An hour of the usual load: four nodes with half a core each, on the quiet machine (the command above) | 106 s, with the load going on for the first 60. Each node spent 52 s of CPU, and none refused a read. |
 | 840,000 claims, or ten minutes of it: 800 nodes [on 50 machines](#on-real-machines), under a policy | 57 s. The policy then made a cut, and digests differed again from 59 s to 68 s. |
 
-A policy adds little: 160 nodes on four cores of a busy machine took 0.99 to 1.12 times as long when it came due in the heal ([method](../journal/design/expiry-by-cuts.md)).
+A policy adds little: 160 nodes on four cores of a busy machine took 0.99 to 1.12 times as long when it came due in the heal ([method](../design/expiry-by-cuts.md)).
 
 So **the 60 s of the fifth promise cover a split of about half an hour on half a core**, or an hour on a whole one (extrapolated from the four nodes). At 800 nodes they cover about ten minutes.
 
 ## Slow links
 
 Each tree has one link between two distant sites, so a claim's block crosses about once (`TestAClaimCrossesToEachSiteOnce`, on 200 simulated nodes).
-Over a long link with 1% loss, TCP keeps up with the usual load under BBR, and falls seconds behind under Cubic. [The journal](../journal/design/lossy-links.md) has that trial, which was of an earlier protocol.
+Over a long link with 1% loss, TCP keeps up with the usual load under BBR, and falls seconds behind under Cubic. [The journal](../design/lossy-links.md) has that trial, which was of an earlier protocol.
 
 ## A full store
 
@@ -191,9 +194,9 @@ One node with 25 million claims has 512 MiB, two cores and a disk held to 3,000 
 | `explain` | 11-18 | 17-30 | |
 
 The node makes about 2,100 disk reads a second, so it has little to spare: about 3 for a claim, 4 for a subject and 14 for an explanation. This disk answers in under a millisecond, and a slower one lengthens every figure.
-The index takes about 128 bytes for each of `load`'s claims (`bench/anatomy -fill 5000000`, which shows each part). The largest store that was tried is 52 million claims in 2 GiB, [with an earlier index](../journal/design/cold-reads.md#where-it-ended). It kept up too.
+The index takes about 128 bytes for each of `load`'s claims (`bench/anatomy -fill 5000000`, which shows each part). The largest store that was tried is 52 million claims in 2 GiB, [with an earlier index](../design/cold-reads.md#where-it-ended). It kept up too.
 
-At 13,333 claims a second, a leaf with 25 million claims and 4,000 signers spends 24 µs on each, where 1a5a7f9 spent 22 (`bench/store -leaf`, [one quiet run](../journal/measurements/a-leaf-with-a-large-store.md)).
+At 13,333 claims a second, a leaf with 25 million claims and 4,000 signers spends 24 µs on each, where 1a5a7f9 spent 22 (`bench/store -leaf`, [one quiet run](a-leaf-with-a-large-store.md)).
 
 After a kill under that load, with an empty page cache, the node is ready in 1.3 to 3.1 s (`-kills 5`).
 An index rebuilds at 650,000 to 810,000 claims a second on eight cores of the quiet machine (`bench/ingest`, with a million claims).
@@ -211,7 +214,7 @@ From feature level 3, claims are stored and sent packed. These figures are for `
 | An export over HTTP | 2.6 to 3.2 | 2.4 to 2.8 |
 
 Unpacking costs each node about 2 µs a claim, and packing costs a root or a busy publisher about 30. In a new lab of 100 nodes, each receives 0.5 bytes for a byte of a block, against 1.2 plain.
-A claim that came plain, as in an older log, is packed in the background for about 44 µs, on a fifth of a core unless that falls behind. See [the journal](../journal/design/packing-once.md).
+A claim that came plain, as in an older log, is packed in the background for about 44 µs, on a fifth of a core unless that falls behind. See [the journal](../design/packing-once.md).
 
 ## Expiry
 
@@ -257,3 +260,5 @@ One node with 1.5 million claims, on the quiet machine. Times are medians in ms,
 Searches and lists by count grow with the store. At 46 million claims, on a busy machine, a word takes 5 to 25 ms, the start of a hash 110, and a page by count up to 70.
 
 On four cores of a busy machine, 200,000 claims take about 1 s to `export`, 5 s to `restore` and 2 s to `verify`.
+
+Topic: Measuring speed

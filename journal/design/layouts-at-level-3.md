@@ -1,85 +1,23 @@
-# Formats
+# Layouts and membership rules at feature level 3
 
-What another program needs to build or check a block, and what a node keeps on disk. Enrolments and revocations
-are in [records.md](records.md), and the peers' messages in [protocol.md](protocol.md).
-
-## A block
-
-A block is a payload and a 64-byte signature. The payload is one array, of 13 items in version 1, one more in each version up to 4, 16 in version 5 and 21 in version 6, in deterministic CBOR
-(RFC 8949, section 4.2.1): shortest integers and lengths, definite lengths, no tags, nothing after the end.
-
-| Item | Name | CBOR type | Rule |
-| --- | --- | --- | --- |
-| 0 | version | unsigned | The lowest that can express the claim: 6 with any of items 16 to 20, or for a retraction that goes by its own time, or else 5 for a resolve, or else 4 with `after`, or else 3 with `about`, or else 2 for a retraction or a claim with a run, or else 1. An unknown one is refused by number. Version 6 needs feature level 3. |
-| 1 | kind | unsigned | 1 observe, 2 relay, 3 derive, 4 retract, 5 resolve. A resolve has the items of a retraction, and needs feature level 2. |
-| 2 | lab | 8 bytes | The lab's id. |
-| 3 | enrolment | 16 bytes | The id of the signer's enrolment. |
-| 4 | at | unsigned | Microseconds since 1970, before the year 10000. |
-| 5 | parents | bytes | 40-byte ids end to end, strictly ascending, each with a clock below 2^62. None for observe, one for relay, retract and resolve, 1 to 1,024 for derive. |
-| 6 | subject | text | 1 to 1,024 bytes. Empty in a relay or retraction. |
-| 7 | verdict | text | Up to 256 bytes. Empty in a relay or retraction. |
-| 8 | body | text | Up to 65,536 bytes, and in an observation or derivation not empty if the verdict and `same_as` are. Empty in a relay. |
-| 9 | evidence | array | Up to 64 of `[uri, sha256]`: text of up to 8,192 bytes, and 0 or 32 bytes, not both empty. Empty in a relay or retraction. |
-| 10 | confidence | unsigned or null | 0 to 10,000, in ten-thousandths. Null in a retraction. |
-| 11 | drop | unsigned | The sum of 1 (confidence), 2 (body) and 4 (all evidence). 0 except in a relay. |
-| 12 | drop evidence | unsigned | Bit N drops position N of the source's evidence. 0 except in a relay. |
-| 13 | run | text | From version 2. Up to 256 bytes in an observation, and empty in any other kind. |
-| 14 | about | bytes | From version 3. Up to 16 ids, written and ordered as parents are. Only in an observation or derivation. They need not name a claim that exists, and do not move the clock. |
-| 15 | after | unsigned | From version 4. A clock from `at` on, above 0 and below 2^62; from version 5, 0 means none. Not in a relay. A node sets it when a claim must follow another: a statement its origin's retraction, a retraction its origin's statement, or a copy of a run an original with the same time. |
-| 16 | report | bytes | From version 6. Empty, or a digest. Only beside a `run`. |
-| 17 | key | bytes | Empty, or a digest. Only in an observation or derivation. |
-| 18 | method | text | Up to 128 bytes, respelt as a verdict is. Only in an observation or derivation. |
-| 19 | same_as | text | Empty, or a second subject that differs from the first. Only in an observation with no verdict. |
-| 20 | built_at | unsigned | A time up to `at`, or 0 for none. Only in an observation. |
-
-Text is valid UTF-8. A node respells a subject and verdict before it signs them, but never checks that another signer
-did: validity must not depend on a Unicode version. In order, it:
-
-1. removes invisible characters: category Cf (but for the prepended marks, which are drawn), variation selectors and the other default ignorables;
-2. turns U+2010 to U+2015, U+2212, U+FE58, U+FE63 and U+FF0D into `-`, and every space of category Zs into U+0020;
-3. trims white space, and composes to NFC;
-4. puts a verdict in lower case, and in a subject puts `cve-` and `cwe-` in upper case where a digit follows, and no digit, accent or letter with a case comes just before. If the character before is not ASCII, and the node holds the finding with the id in lower case, as 0.2.0 signed it, it keeps that spelling.
-
-| Value | Definition |
-| --- | --- |
-| hash | SHA-256 of the payload. |
-| digest | The first 16 bytes of the SHA-256 of a name. Never all zeros. |
-| own time | One more than `after` if there is one, and else `at`. |
-| clock | The larger of the own time and one more than the last parent's clock. |
-| id | The clock as 8 big-endian bytes, then the hash. As text: both in lower-case hex, joined by a dash. |
-| signature | Ed25519, by the enrolment's key, of the 16 bytes `echomem claim 1\n` followed by the hash. |
-| finding id | SHA-256 of `echomem finding by verdict 1\n`, the subject's length as 4 big-endian bytes, the subject and the verdict. With no verdict, `echomem finding by body 1\n` and the body take those places. With `same_as`, they are `echomem finding by pair 1\n`, the lesser subject as bytes, and the greater. |
-
-Signatures are checked with the cofactored equation of RFC 8032, alone or in batches. `A`, `R` and `S` must be
-canonical, and `A` must not have small order. Any Ed25519 library accepts an honestly made signature, but a
-cofactorless verifier, such as Go's standard one, refuses some crafted ones that nodes accept.
-
-[claim/testdata/vectors.json](../claim/testdata/vectors.json) has a key, a valid block of each kind with its id,
-signature and finding id, and payloads that must be refused, all in hex.
-
-A conclusion ties the reports of its roots that are not voided or revoked, in the order of the digests of their runs and then of their reports. One whose key is its report comes after another with the same names, and counts apart from it towards the 256.
-
-### What a relay inherits
-
-A relay's source is the nearest claim beneath it that is no relay. It shows the source's subject, verdict, body
-and evidence, less whatever any relay between them dropped. Its confidence is its own if it gives one, none if it
-drops it, and otherwise its parent's.
+These were in the manual until it was cut. Nobody needs them to check a block, a record or a proof, but whoever changes the store, backups
+or membership does. They are as of commit 6a06bd0d.
 
 ## A node's store
 
 | Path in `data/` | Holds | If it is lost |
 | --- | --- | --- |
-| `log/NNNNNNNN.log`, `log/FROM-TO.log` | Accepted blocks, in order of acceptance, and from feature level 3 [packed](#packed-files). A file takes about a 32nd of the log. | Refilled from peers. |
+| `log/NNNNNNNN.log`, `log/FROM-TO.log` | Accepted blocks, in order of acceptance, and from feature level 3 packed. A file takes about a 32nd of the log. | Refilled from peers. |
 | `log/ID.dictionary`, `log/ID.dictionary-copy` | Text that three or more claims repeated, which packed claims refer to. Each goes with the last claim that needs it. | Written again from the other. If both go, their claims are refilled from peers. |
 | `log/FROM-TO.kept`, `log/*.zst` | From before level 3: what expiry has left of a range of positions, and files that the `compress` setting made. | Refilled from peers. |
-| `log/dropped` | The records that have expired but still take room, and a note of the node's [cut](protocol.md#cuts): policy, horizon and round, as three big-endian u64, and then the first and last 14-byte prefix of each span of ids that it spares for pending claims, and then any far horizon. A note of 8 bytes is a horizon alone, under the latest policy. `dropped.next` is the next one, while a drop is being committed. | Those records come back, until the next drop. |
+| `log/dropped` | The records that have expired but still take room, and a note of the node's cut: policy, horizon and round, as three big-endian u64, and then the first and last 14-byte prefix of each span of ids that it spares for pending claims, and then any far horizon. A note of 8 bytes is a horizon alone, under the latest policy. `dropped.next` is the next one, while a drop is being committed. | Those records come back, until the next drop. |
 | `pending/NNNNNNNN.log` | Blocks that wait for a parent, in the log's format. | If the node finds that out, it fetches those signed on it from the peers that have copies. |
 | `pending/00000000.log` | The gate: a segment's header alone, whose version is one more than the store's feature level. A release refuses a store of a level that it does not know, as 0.1.0 and 0.2.0 refuse any with a gate. | Written again at the next start. |
 | `index/` | Everything derived from the log, with checksums and its own version. | Rebuilt from the log, as it is when damaged past mending or of another version. |
 | `arrivals` | When the node accepted claims: entries of 42 bytes, each with a position in the log, two times and a CRC-32. Old ones are joined, so it stays under 2 MiB. No count reads it. The empty `arrivals.unflushed` says that its end may be torn. | Earlier claims have no `accepted_at`. `void` goes by their dates, and `watch --from now` asks a peer. |
-| `drained` | Nothing. It exists once [`drain`](operations.md#retire-a-machine) has succeeded, and a rekeying removes it. | From its next start, the node counts as staying. |
+| `drained` | Nothing. It exists once `drain` has succeeded, and a rekeying removes it. | From its next start, the node counts as staying. |
 | `undo` | Left by release 0.3.0 while it hid dropped claims in the log. The next start takes those back, and removes it. | Those claims are deleted. |
-| `manifest` | All else that the node remembers: see [below](#the-manifest). | The node counts as an empty disk until it has caught up. |
+| `manifest` | All else that the node remembers: see below. | The node counts as an empty disk until it has caught up. |
 | `reserve` | Noise, given up when the disk fills: 2 MiB once the log has 1 MiB, and 2 MiB more for each 256 MiB of log. | Made again. |
 
 A segment is a header and then records. Numbers are little-endian.
@@ -119,7 +57,7 @@ where it takes 76 bytes and its payload. A packed file is a segment's header wit
 | body with a frame | The steps' length (varint), steps, frame. With no steps, each record starts where the last ends. Otherwise each but the first has a varint of twice the gap before it, plus 1 if a new salt (4) follows. |
 | trailer | For an entry every 3 KiB or more, two varints: how far its position and offset are from the last such; the ids of the file's dictionaries; six totals (8 each); a CRC-32C. It can be made again from the entries. |
 | frame | 2, the number of blocks (1 byte, up to 64), and the dictionary's id (16); or 1 and that number, with no dictionary. Then for each block: the payload's size (varint), twice the code's size plus 1 if it leans (varint), if so on how many blocks just before it (1), the code, the signature. Several payloads take 16 KiB at most. |
-| code | The noise's size (varint), noise, and the content of one compressed block of [zstd](https://www.rfc-editor.org/rfc/rfc8878), which follows the payloads that it leans on in one zstd frame with the dictionary. It has no tables of its own, and no copy runs past the dictionary's end. In the text that it gives, `ff 00` is `ff`, `ff 20` is 32 bytes of noise, and `ff 08` is a big-endian time: the last one, or the dictionary's, plus a signed varint of noise. A code as long as its payload is that payload. |
+| code | The noise's size (varint), noise, and the content of one compressed block of zstd, which follows the payloads that it leans on in one zstd frame with the dictionary. It has no tables of its own, and no copy runs past the dictionary's end. In the text that it gives, `ff 00` is `ff`, `ff 20` is 32 bytes of noise, and `ff 08` is a big-endian time: the last one, or the dictionary's, plus a signed varint of noise. A code as long as its payload is that payload. |
 | dictionary | A zstd frame of: a time (8), 112 counts (2 each) that repeat its FSE tables, and a zstd dictionary. Its id is the first 16 bytes of that frame's SHA-256. |
 
 Damage costs only the entries that it touches.
@@ -136,7 +74,7 @@ release, and no other program should read it. A node maps these files into memor
 | Offset | Holds |
 | --- | --- |
 | 0, and again at 256 | A note of how far the log and the pool are flushed, and of the file's own time of birth, which differs in a copy. The outer file's is overwritten after every flush. |
-| 4096, and again half way through the rest | The record: whether the disk is trusted or has lost claims, its [epoch](protocol.md) and its peers', where the node last ran, and the other fields of `internal/manifest/record.go`. |
+| 4096, and again half way through the rest | The record: whether the disk is trusted or has lost claims, its epoch and its peers', where the node last ran, and the other fields of `internal/manifest/record.go`. |
 
 Each of those is `echomem manifest\n`, a version (1 byte, 1), a length (4), a CBOR map with numbers as keys, and a CRC-32C of all that (4). Unknown keys are dropped, and an unknown version is refused.
 A save overwrites one record, flushes it and then overwrites the other. So a torn write or a bad bit leaves one whole, and a full disk takes the save unless its file system copies on write.
@@ -154,7 +92,7 @@ Each file of the folder is named by the SHA-256 of its content, in hex. `XX` is 
 | `trees/XX/HASH` | A CBOR array of 16 parts. |
 | `packs/XX/HASH` | *Sections*. Each is a chunk of keys, and a chunk with a parcel of those claims in the same order. |
 | `records/HASH` | A CBOR array of signed records. |
-| `dictionaries/ID` | As in a [packed file](#packed-files). |
+| `dictionaries/ID` | As in a packed file. |
 | `copies/` | All but the packs, again. |
 | `partial/` | Files that are being written. A forget clears it. |
 
@@ -166,3 +104,64 @@ Each file of the folder is named by the SHA-256 of its content, in hex. `XX` is 
 | a part's section | A map: 1 pack, 2 offset, 3 dictionaries, 4 a bit for each claim that had expired, lowest first, 5 a spare's retractions' keys. |
 | chunk | Its size (4), its xxHash64 (8), its bytes. |
 | parcel | Items of a kind (1), a size (4), a bit for each block to skip (8), and bytes. Kind 1 is a frame, 2 a dictionary, and 0 ends it. |
+
+| Call | Gives |
+| --- | --- |
+| `GET /v1/backup` | `as_of`, which stands for the claims held now. Another node, or this one after a restart, refuses it with 410. |
+| `GET /v1/backup/slices` | The count and digest of a `slice`, and of its 16 parts. It takes `as_of`. |
+| `GET /v1/backup/keys` | The keys that a `slice` of up to 65,536 claims had, `as_of` then. |
+| `POST /v1/backup/frames` | For rising keys, a parcel with the first 4 MiB of their claims. This and the next need the operator's token when an export does. |
+| `GET /v1/backup/dictionaries/{id}` | The dictionary that a frame names. |
+| `POST /v1/restore/held` | For rising keys, a bit for each that is set if its claim is held. |
+| `POST /v1/restore/frames` | For a parcel of up to 65,536 blocks and 8 dictionaries, `{"accepted", "refused"}`, once it is flushed. A block that lacks a parent is refused. |
+
+## What follows from the set of records
+
+- Of the enrolments of one name, the one with the greatest `issued` is the *latest*; the greater id breaks a tie. It supersedes the others.
+- Of the addresses of one node enrolment, only the latest is kept, and one without `joining` counts as later than any with it. So a node that has joined stays joined through a wipe. No other record is ever dropped. A node takes one change of
+  another's address every 2 s, or a few in a row if they change its release, and keeps the latest that came too soon until its turn.
+- Policies apply in the order of `issued`. If the one before is later than the one that a policy replaces, the unset values come from the one before.
+  Where that changes any, the policy's `issued` is raised by the number of policies before it, so that it names other cuts.
+- A node is *admitted* if it holds the key of its name's latest enrolment, and that is not revoked.
+- The *roster* is the admitted nodes that have an address and are not retired, ordered by the SHA-256 of `echomem rank 1`, a line feed and the key.
+  A key whose address is not known has the place of its name's last key that had one: it is at that address, and is joining, retired or revoked if that is.
+  While none of those has first caught up, it has the retired ones too. They go on trading claims, but none counts as a second copy.
+  It leaves out the nodes of the first N retirements if every later one has `earlier` of N or more, and those later ones take two or more nodes that had caught up and are not revoked. The largest such N holds.
+- Hosts are compared without letter case or a final dot, and IP addresses by value. `localhost`, `::1` and `127.0.0.1` are one host.
+- An observation counts for its enrolment's name unless that enrolment is revoked. A superseded enrolment still counts.
+- A token works while its enrolment is the latest. A superseded one gets 401, as do all on a node whose key is superseded, and a revoked one 403.
+- A founder's token is also revoked, or read-only, if that of the name's enrolment before it was. This does not change which claims count.
+- The digest in `/v1/status` covers every kind but 5 and 6.
+- A new key for a node on the roster is joining only if the old one was, or if that has announced nothing since the lab was founded again.
+- A revocation's `follows` is at least that of every enrolment that it was known to cover.
+
+## Between peers
+
+Peers use mutual TLS 1.3. Each shows a self-signed certificate for its node key, with one URI: `echomem-enrolment:` and its
+enrolment record in unpadded base64url. A listener shows its certificate to anybody, so its URI is `echomem-sealed:` and the record under AES-256-GCM, after a nonce of 12 bytes.
+The key is the SHA-256 of `echomem certificate 1`, a line feed and the authority's public key. The other side checks the record against the authority, keeps it if it is new, and goes
+on only if the node is admitted. A dialler also checks the name. Certificates' dates are not used.
+
+A dialler's one ALPN name is its enrolment's id and its signature of `echomem caller 1` and a line feed, sealed and encoded in the same way. If that key is revoked or superseded, the listener's URI is
+`echomem-ended:` and the sealed record that ends it. The dialler keeps that record, and the handshake fails.
+
+An address that only announces a release, and lowers no level, holds up no link. A node saves those in batches, up to 5 s apart in a large or busy lab, so
+`upgrade status` may be some seconds behind. Every other record is saved before the link's next frame is read.
+
+To find what differs, a node sends a *summary*: for each value of an id's first byte, the first 16 bytes of the SHA-256 of the
+ids that start with it, in ascending order (4,096 bytes). The peer answers with all its records in the buckets that differ.
+`GET /v1/records` and `POST /v1/records` carry records in base64.
+
+## Records on disk
+
+| File | Content |
+| --- | --- |
+| `records/bundled` | The records known when the node was enrolled. It never changes. |
+| `records/learned` | All later records, in order of arrival. It is replaced atomically, and flushed before a change shows. |
+| `records/recent` | At level 3, once `learned` has 2,048 records, up to as many new ones gather here in the same way, so that a change writes little. |
+| `node.key`, `agents/NAME.key`, `authority.key` | JSON with `version` (1), `role`, `seed` (the RFC 8032 secret, base64), and where they apply `enrolment` (base64) and `token`. |
+
+A file of records is a CBOR map (0: version, which is 1; 1: the authority's public key; 2: an array of records), then the
+big-endian CRC-32C of that map. A node checks only the checksum as it starts; `echomem verify` checks every signature.
+
+Topic: The store
