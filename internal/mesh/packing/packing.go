@@ -104,7 +104,8 @@ func (t *Table) Advance() {
 			t.links.Offer(l, t.current)
 		}
 	}
-	if t.packer.steer(t.current, elapsed, leads, t.links.Starved() || t.links.Conditions.Load == links.Strained) && !t.indexing {
+	busy := t.links.Starved() || t.links.Conditions.Load == links.Strained || t.links.Conditions.Heal != links.Calm
+	if t.packer.steer(t.current, elapsed, leads, busy) && !t.indexing {
 		t.indexing = true
 		d := t.current
 		t.links.Work(func() { t.packer.use(d) }, func() { t.indexing = false })
