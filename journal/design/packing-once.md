@@ -56,6 +56,21 @@ The aim for bytes was 0.45. Packed blocks are about 0.33, and the rest is keys, 
 | On eight | 1.88, 1.64, 1.70 | 2.22, 2.08, 2.00 | 0.82 | 1: missed |
 | An export over HTTP, on eight | 3.22, 2.84, 2.62 | 2.77, 2.62, 2.35 | 1.08 | 0.8: met |
 
+## Heals
+
+`heal -nodes 48 -agents 1000 -cores 0.125 -minutes 1.5 -fill 3000 -orphans 0.04 -rate 0`, on a busy machine, with one figure for each run. Only the first two rows ran alternately, and the others had a profiler on.
+
+| | CPU for a node, s | Agreed, s | Times its own work |
+| --- | --- | --- | --- |
+| 1a5a7f9 | 1.7, 1.6, 1.4 | 17.6, 13.8, 12.2 | 1.83, 1.43, 1.28 |
+| With all the above | 2.9, 2.9, 2.5 | 26.2, 24.1, 21.0 | 1.86, 1.89, 1.85 |
+| And no file packed during a heal (kept) | 2.6 | 21.8 | 1.83 |
+| No file ever packed, as a trial | 2.6 | 24.5 | 1.92 |
+| **And only roots pack during a heal** | 2.1, 2.2 | 20.2, 19.6 | 1.59, 1.65 |
+
+I had blamed background packing, which was 16% of the whole run's profile, and was wrong. A larger part was servers packing the new lab's first, plain claims while their pullers waited.
+**A heal is still slower than it was, and the aim of 1.3 is missed.** The rest is not explained. A lab that had been stopped and started before its heal took 1.5 s of CPU and 14.0 s, in one run.
+
 ## What is left
 
 - **One core.** A claim takes 18 µs, of which unpacking is about 2. With none, a refill would be about as fast as before, so packing cannot give 1.3. The aim had assumed that bytes on a link cost much, and they do not.
