@@ -59,6 +59,16 @@ var bans = []struct {
 		reason:  "tools go through the HTTP API, and hold no second copy of the logic",
 	},
 	{
+		packages: []string{"claim", "client", "cmd", "internal"}, imports: []string{"encoding/json"},
+		except: []string{
+			// These only name RawMessage, which the client exports and the MCP SDK takes.
+			"client/publish.go", "internal/tools/importer/publish.go", "internal/tools/mcp/spelling.go",
+			// These may write invalid UTF-8, which only encoding/json spells as the escape \ufffd.
+			"internal/terminal/text.go", "internal/tools/notify/state.go",
+		},
+		reason: "the product's JSON library is go-json-experiment/json, whose package v1 has the standard library's defaults",
+	},
+	{
 		packages: []string{"client", "claim"}, imports: []string{module + "internal"},
 		reason: "other programs import these",
 	},

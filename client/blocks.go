@@ -3,13 +3,14 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+
+	json "github.com/go-json-experiment/json/v1"
 )
 
 // LinesHeader says how many lines the reply to an export or an import has when it is whole.

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +21,8 @@ import (
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	json "github.com/go-json-experiment/json/v1"
 )
 
 // DefaultRetryFor is how long a call keeps retrying, unless RetryFor says otherwise.
@@ -160,9 +161,8 @@ func (c *Client) reading(query params) params {
 func post[T any](ctx context.Context, c *Client, path string, query params, in any) (T, error) {
 	var out T
 	var body bytes.Buffer
-	encoder := json.NewEncoder(&body)
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(in); err != nil {
+	encoder := jsontext.NewEncoder(&body, json.DefaultOptionsV1(), jsontext.EscapeForHTML(false), jsontext.EscapeForJS(false))
+	if err := jsonv2.MarshalEncode(encoder, in); err != nil {
 		return out, err
 	}
 	err := c.call(ctx, http.MethodPost, path, query, body.Bytes(), &out)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -193,7 +192,7 @@ func expectedItems(source *importer.Source, input io.Reader, items int) int64 {
 func listFiles(s *session, paths []string, options importer.Options) error {
 	im := &importing{session: s, options: options}
 	im.take = func(source *importer.Source) error {
-		return im.List(source, func(request json.RawMessage) error { return terminal.JSON(s.out, request) })
+		return im.List(source, func(request importer.RawRequest) error { return terminal.JSON(s.out, request) })
 	}
 	err := im.files(paths)
 	saySkipped(s.note, im.Summary)

@@ -3,12 +3,13 @@
 package cluster
 
 import (
-	"encoding/json"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"

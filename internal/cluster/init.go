@@ -1,11 +1,12 @@
 package cluster
 
 import (
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/release"

@@ -1,10 +1,11 @@
 package identity
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"

@@ -3,9 +3,10 @@ package migrate
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"hash/crc32"
+
+	json "github.com/go-json-experiment/json/v1"
 )
 
 // receipt is the content of receiptFile, big-endian and followed by its CRC-32. Fields that a shorter one lacks are zero.

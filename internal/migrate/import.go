@@ -1,10 +1,10 @@
 package migrate
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/manifest"

@@ -1,11 +1,12 @@
 package migrate
 
 import (
-	"encoding/json"
 	"errors"
 	"maps"
 	"path/filepath"
 	"sync"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/manifest"

@@ -3,9 +3,9 @@ package follow
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
+	json "github.com/go-json-experiment/json/v1"
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"

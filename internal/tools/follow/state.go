@@ -1,11 +1,12 @@
 package follow
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/internal/disk"
 )

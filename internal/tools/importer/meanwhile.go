@@ -2,10 +2,11 @@ package importer
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"slices"
 	"time"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/client"
 )

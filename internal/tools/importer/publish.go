@@ -102,8 +102,11 @@ func (im *Import) Publish(ctx context.Context, node *client.Client, source *Sour
 	})
 }
 
+// RawRequest is a request in JSON, of the type that the client takes.
+type RawRequest = json.RawMessage
+
 func (im *Import) publishItems(ctx context.Context, node *client.Client, round []Item) (err error) {
-	var requests []json.RawMessage
+	var requests []RawRequest
 	ends := make([]int, len(round)+1) // of each item's requests
 	for i := range round {
 		if requests, err = round[i].appendRequests(requests); err != nil {
@@ -137,9 +140,9 @@ func (im *Import) publishItems(ctx context.Context, node *client.Client, round [
 // cores. If any request may cite another, or name its finding, they go in order, or a claim would be
 // pending or refused only for having overtaken that one. After an error, the
 // results of the batches that were not answered are empty.
-func (im *Import) publishRound(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
+func (im *Import) publishRound(ctx context.Context, node *client.Client, requests []RawRequest) ([]client.Result, error) {
 	calls, failed := errgroup.WithContext(ctx)
-	inOrder := slices.ContainsFunc(requests, func(r json.RawMessage) bool {
+	inOrder := slices.ContainsFunc(requests, func(r RawRequest) bool {
 		return bytes.Contains(r, []byte(`"parents"`)) || bytes.Contains(r, []byte(`"finding"`))
 	})
 	if inOrder {
@@ -161,7 +164,7 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 
 // publishBatch waits out every 429 and a refill, however long the client's own retries last.
 // An agent's byte limit sets the pace of a large import, and is no failure of it.
-func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []json.RawMessage) ([]client.Result, error) {
+func (im *Import) publishBatch(ctx context.Context, node *client.Client, requests []RawRequest) ([]client.Result, error) {
 	requests = client.PinJSON(requests) // the attempt before a 429 may have been stored
 	var results []client.Result
 	publishRest := func(node *client.Client) error {
@@ -201,7 +204,7 @@ func throttled(err error) *client.Problem {
 }
 
 // List hands the request of every readable item to show, and publishes nothing.
-func (im *Import) List(source *Source, show func(json.RawMessage) error) error {
+func (im *Import) List(source *Source, show func(RawRequest) error) error {
 	return im.each(source, func(round []Item) error {
 		for _, item := range round {
 			if item.Request == nil {

@@ -1,10 +1,11 @@
 package importer
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -16,7 +17,7 @@ const Withdrawn sarif.Skip = "withdrawn"
 
 // appendRequests appends what is sent for an item, with its date unless it has a time. A result or fault is
 // observed once for each of its reports, all at one time, so that no other agent's claim comes between them.
-func (item *Item) appendRequests(requests []json.RawMessage) ([]json.RawMessage, error) {
+func (item *Item) appendRequests(requests []RawRequest) ([]RawRequest, error) {
 	switch {
 	case item.Request == nil:
 		return requests, nil

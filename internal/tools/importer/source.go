@@ -23,7 +23,6 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +32,7 @@ import (
 	"strings"
 	"time"
 
+	json "github.com/go-json-experiment/json/v1"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -57,7 +57,7 @@ const (
 // An Item is one line, result or fault. Exactly one of Request, Skip and Err is set.
 type Item struct {
 	Where   string // such as "line 7"
-	Request json.RawMessage
+	Request RawRequest
 	Skip    sarif.Skip
 	Err     error
 

@@ -3,10 +3,10 @@ package mcp
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"maps"
 	"strings"
 
+	json "github.com/go-json-experiment/json/v1"
 	"github.com/google/jsonschema-go/jsonschema"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -54,7 +54,7 @@ func tidyCalls(next sdk.MethodHandler) sdk.MethodHandler {
 }
 
 // withoutNulls leaves arguments that decoding would alter as they are, to be refused.
-func withoutNulls(arguments json.RawMessage) json.RawMessage {
+func withoutNulls(arguments []byte) []byte {
 	if !bytes.Contains(arguments, []byte("null")) || refuseAlteredText(arguments) != nil {
 		return arguments
 	}

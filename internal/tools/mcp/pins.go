@@ -2,9 +2,10 @@ package mcp
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"sync"
 	"time"
+
+	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/client"
 )

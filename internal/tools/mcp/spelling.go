@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"regexp"
 
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"tallowreach.example/echomem/internal/terminal"
 )
 
@@ -31,6 +33,6 @@ func spellOut(escaped []byte) json.RawMessage {
 func speltOut(text string) string {
 	var escaped bytes.Buffer
 	_ = terminal.JSON(&escaped, text) // any string can be encoded, and then decoded
-	_ = json.Unmarshal(spellOut(escaped.Bytes()), &text)
+	_ = jsonv1.Unmarshal(spellOut(escaped.Bytes()), &text)
 	return text
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+	json "github.com/go-json-experiment/json/v1"
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 )
@@ -171,7 +171,7 @@ func (r *replies) refuse(id json.RawMessage, code int64, message string) error {
 
 // refuseAlteredText refuses arguments that decoding would change without a word: it turns
 // invalid UTF-8 and lone surrogates into U+FFFD, and keeps only the last of a repeated name.
-func refuseAlteredText(arguments json.RawMessage) error {
+func refuseAlteredText(arguments []byte) error {
 	if err := jsontext.NewDecoder(bytes.NewReader(arguments)).SkipValue(); err != nil && len(arguments) > 0 {
 		return fmt.Errorf("nothing was done, because the arguments could not be kept as they were given: %w", err)
 	}
