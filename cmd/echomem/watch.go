@@ -15,6 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/backoff"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/terminal"
 	"tallowreach.example/echomem/internal/tools/notify"
 )
@@ -166,7 +168,6 @@ func (s *session) printReport(r notify.Report, t client.Threshold) error {
 // runFor runs a shell command, if there is one, until it has taken the report or refused it for good.
 // No text of a claim reaches the command but through its standard input.
 func (s *session) runFor(report notify.Report, command string) error {
-	const longestWait = 30 * time.Second
 	if command == "" {
 		return nil
 	}
@@ -174,7 +175,8 @@ func (s *session) runFor(report notify.Report, command string) error {
 	if err := terminal.JSON(&line, report); err != nil {
 		return err
 	}
-	for wait := time.Second; ; wait = min(2*wait, longestWait) {
+	waits := backoff.Policy{First: time.Second, Longest: 30 * time.Second}
+	for wait := waits.First; ; wait = waits.Next(wait) {
 		cmd := exec.Command("sh", "-c", command)
 		cmd.Env = append(os.Environ(), "ECHOMEM_REPORT="+report.Key)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(line.Bytes()), s.notes, s.notes
@@ -188,10 +190,8 @@ func (s *session) runFor(report notify.Report, command string) error {
 			return notify.ErrSetAside
 		}
 		s.note("warning: --exec failed, and runs again in %v: %v", wait, err)
-		select {
-		case <-time.After(wait):
-		case <-s.ctx.Done():
-			return s.ctx.Err()
+		if err := pause.For(s.ctx, wait); err != nil {
+			return err
 		}
 	}
 }

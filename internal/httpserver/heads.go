@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"tallowreach.example/echomem/internal/cache"
 )
 
 // mostHeads is several for each of a node's agents.
@@ -16,7 +18,7 @@ const mostHeads = 128
 // Content-Length, so each is filed under its text without those digits.
 type heads struct {
 	mu     sync.Mutex
-	parsed map[string]*knownHead
+	parsed cache.Map[string, *knownHead]
 }
 
 var lengthFields = [][]byte{[]byte("\r\nContent-Length: "), []byte("\r\ncontent-length: ")}
@@ -80,8 +82,5 @@ func (h *heads) get(key []byte) *knownHead {
 func (h *heads) put(key []byte, r *knownHead) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.parsed == nil || len(h.parsed) >= mostHeads {
-		h.parsed = map[string]*knownHead{}
-	}
-	h.parsed[string(key)] = r
+	h.parsed.Put(string(key), r, mostHeads)
 }

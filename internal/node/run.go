@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/api"
 	"tallowreach.example/echomem/internal/api/limit"
+	"tallowreach.example/echomem/internal/backoff"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/httpserver"
@@ -24,6 +25,7 @@ import (
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/migrate"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -262,11 +264,9 @@ func (n *node) reopen(ctx context.Context, cause error, opened time.Time) *parts
 		n.reopenDelay = 0
 	}
 	for {
-		n.reopenDelay = min(max(2*n.reopenDelay, firstReopenDelay), longestReopenDelay)
-		select {
-		case <-ctx.Done():
+		n.reopenDelay = backoff.Policy{First: firstReopenDelay, Longest: longestReopenDelay}.Next(n.reopenDelay)
+		if pause.For(ctx, n.reopenDelay) != nil {
 			return nil
-		case <-time.After(n.reopenDelay):
 		}
 		p, err := n.open(ctx)
 		if err == nil {

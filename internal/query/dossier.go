@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/cache"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -44,7 +45,7 @@ type Dossier struct {
 type dossiers struct {
 	mu     sync.Mutex
 	kept   map[uint64]*Dossier
-	costly map[uint64]bool
+	costly cache.Map[uint64, bool]
 	weight int
 	// dropped is how many claims the store had dropped when forgetStale last ran.
 	dropped uint64
@@ -91,10 +92,7 @@ func (c *dossiers) markCostly(finding uint64) {
 	const mostCostly = 4096
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.costly == nil || len(c.costly) == mostCostly {
-		c.costly = map[uint64]bool{}
-	}
-	c.costly[finding] = true
+	c.costly.Put(finding, true, mostCostly)
 }
 
 func (c *dossiers) isCostly(finding uint64) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tallowreach.example/echomem/internal/cache"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/store/tally"
 )
@@ -14,7 +15,7 @@ type Joining struct {
 	v      *View
 	end    uint64
 	census *counting.Census
-	joints map[statementIn]*joint
+	joints cache.Map[statementIn, *joint]
 }
 
 // Joining is JoiningAt for the view's own moment.

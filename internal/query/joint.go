@@ -67,21 +67,14 @@ func (v *View) partsOf(in statementIn) ([]part, error) {
 		parts = append(parts, part{&s, id, subject, born})
 	}
 	slices.SortFunc(parts, byNumber)
-	v.parts = withRoom(v.parts)
-	v.parts[in] = parts
+	v.parts.Put(in, parts, mostStatements)
 	return parts, nil
 }
 
 func byNumber(a, b part) int { return cmp.Compare(a.Number, b.Number) }
 
-// withRoom returns a reader's memo, or a new one if that is full.
-func withRoom[V any](memo map[statementIn]V) map[statementIn]V {
-	const most = 256
-	if memo == nil || len(memo) == most {
-		return map[statementIn]V{}
-	}
-	return memo
-}
+// mostStatements is how many statements a reader remembers the parts or the joint of.
+const mostStatements = 256
 
 // jointOf returns the joint of a finding that is described, or nil if it is joined with no other.
 func (j *Joining) jointOf(f *Finding, number uint64) (*joint, error) {
@@ -108,8 +101,7 @@ func (j *Joining) jointOf(f *Finding, number uint64) (*joint, error) {
 		return nil, err
 	}
 	slices.SortFunc(parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.born, b.born), bytes.Compare(a.id[:], b.id[:])) })
-	j.joints = withRoom(j.joints)
-	j.joints[in] = &joint{parts: parts}
+	j.joints.Put(in, &joint{parts: parts}, mostStatements)
 	return j.joints[in], nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/cache"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/arrivals"
@@ -89,7 +90,7 @@ type View struct {
 	privateOf uint64
 
 	joinings []*Joining // the last few that were asked for
-	parts    map[statementIn][]part
+	parts    cache.Map[statementIn, []part]
 }
 
 func (q *Queries) ViewOf(ctx context.Context, p tally.Pinned) *View {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/backoff"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
@@ -243,7 +244,7 @@ func (d *Disk) probe(lone uint64) {
 		}
 		return d.config.Save(s)
 	}, func(err error) {
-		d.probeGap = min(2*d.probeGap, lastProbe)
+		d.probeGap = backoff.Policy{First: firstProbe, Longest: lastProbe}.Next(d.probeGap)
 		d.probeAt, d.failure = d.links.After(d.probeGap), err
 		if err != nil {
 			d.coverage.StillFailing(err)

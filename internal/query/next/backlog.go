@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"tallowreach.example/echomem/internal/cache"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -25,8 +26,8 @@ type backlog struct {
 	// That holds under this edition of the census, while so many claims have been dropped, and while no link changes.
 	edition, dropped, linksSettled uint64
 
-	candidates map[uint64]*candidate // some of maybe
-	agents     map[uint64]*agent     // by the hash of the name
+	candidates cache.Map[uint64, *candidate] // some of maybe
+	agents     map[uint64]*agent             // by the hash of the name
 }
 
 // candidate is a finding that the filter selects. Times are in µs.
@@ -180,11 +181,8 @@ func (b *backlog) examine(v *query.View, finding uint64) (*candidate, error) {
 		return nil, nil
 	}
 	if c == nil {
-		if len(b.candidates) == mostCandidates {
-			clear(b.candidates)
-		}
 		c = &candidate{finding: finding, key: binary.BigEndian.Uint32(f.ID[:])}
-		b.candidates[finding] = c
+		b.candidates.Put(finding, c, mostCandidates)
 	}
 	c.need = b.want - f.Joined().OpenCount
 	return c, nil

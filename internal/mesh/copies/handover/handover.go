@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/backoff"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/copies/peers"
 	"tallowreach.example/echomem/internal/mesh/links"
@@ -188,7 +189,7 @@ func (r *Request) noteAnswer(p *peers.Peer, answer *peers.Answer) (progress bool
 	case taken > 0 || r.lacked > 0 && !lacked || r.drain && r.level && !wasLevel:
 		r.DueAt = 0
 	case r.lacked > 0: // each try sends the same blocks
-		r.DueAt = r.links.After(peers.RetryAfter << min(p.Refused, 5))
+		r.DueAt = r.links.After(backoff.Policy{First: peers.RetryAfter, Longest: 32 * peers.RetryAfter}.Nth(p.Refused))
 	default:
 		r.DueAt = r.links.After(peers.RetryAfter)
 	}

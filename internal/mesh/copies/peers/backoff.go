@@ -2,6 +2,8 @@ package peers
 
 import (
 	"time"
+
+	"tallowreach.example/echomem/internal/backoff"
 )
 
 // What got nowhere is tried again after firstBackoff, and then half as often down to lastBackoff.
@@ -12,6 +14,6 @@ type Backoff struct{ Until, gap time.Duration }
 
 // Fail notes a try.
 func (b *Backoff) Fail(now time.Duration) {
-	b.gap = min(max(2*b.gap, firstBackoff), lastBackoff)
+	b.gap = backoff.Policy{First: firstBackoff, Longest: lastBackoff}.Next(b.gap)
 	b.Until = now + b.gap
 }

@@ -28,7 +28,7 @@ var (
 )
 
 // takeRust reads a backtrace, in which a frame's source, if it is known, has a line of its own.
-func (r *report) takeRust(line string, cache frameCache) bool {
+func (r *report) takeRust(line string, cache *frameCache) bool {
 	if r.ended = strings.Contains(line, "note: Some details are omitted") || strings.Contains(line, "note: run with `RUST_BACKTRACE=1`"); r.ended {
 		return r.inStack
 	}

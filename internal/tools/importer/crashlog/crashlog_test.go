@@ -182,7 +182,7 @@ func TestFrames(t *testing.T) {
 		"(/lib/libc.so.6+0x1f)":                                "",
 		"(<unknown module>)":                                   "",
 	} {
-		_, f, ok := frameCache{}.sanitizerFrame("#0 0x55d0 " + text)
+		_, f, ok := new(frameCache).sanitizerFrame("#0 0x55d0 " + text)
 		got := strings.TrimSpace(f.name() + " " + baseName(f.file))
 		if f.foreign {
 			got = ""

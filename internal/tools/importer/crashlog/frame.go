@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tallowreach.example/echomem/internal/cache"
 	"tallowreach.example/echomem/internal/pattern"
 )
 
@@ -38,7 +39,7 @@ func (f frame) name() string {
 }
 
 // A frameCache holds parsed frames by their text, since a long log repeats few of them many times.
-type frameCache map[frameText]frame
+type frameCache struct{ cache.Map[frameText, frame] }
 
 // A frameText is a frame as it was printed. Rust's short backtraces have names that could as well be C++.
 type frameText struct {
@@ -48,17 +49,14 @@ type frameText struct {
 
 const maxCached = 1 << 14
 
-func (c frameCache) frame(text string) frame     { return c.parsed(frameText{text, false}) }
-func (c frameCache) rustFrame(text string) frame { return c.parsed(frameText{text, true}) }
+func (c *frameCache) frame(text string) frame     { return c.parsed(frameText{text, false}) }
+func (c *frameCache) rustFrame(text string) frame { return c.parsed(frameText{text, true}) }
 
-func (c frameCache) parsed(text frameText) frame {
-	f, ok := c[text]
+func (c *frameCache) parsed(text frameText) frame {
+	f, ok := c.Map[text]
 	if !ok {
-		if len(c) == maxCached {
-			clear(c)
-		}
 		f = parseFrame(text.text, text.rust)
-		c[text] = f
+		c.Put(text, f, maxCached)
 	}
 	return f
 }
@@ -70,7 +68,7 @@ var (
 )
 
 // sanitizerFrame reads a line of a sanitizer's stack. ThreadSanitizer's have no address, and always end in a module.
-func (c frameCache) sanitizerFrame(line string) (number int, f frame, ok bool) {
+func (c *frameCache) sanitizerFrame(line string) (number int, f frame, ok bool) {
 	for strings.Contains(line, "#") {
 		m := frameStart().FindStringSubmatch(line)
 		if m == nil {

@@ -23,7 +23,7 @@ var (
 )
 
 // takeGo reads the first goroutine's stack. Each frame takes two lines, and other output may lie between them.
-func (r *report) takeGo(line string, cache frameCache) bool {
+func (r *report) takeGo(line string, cache *frameCache) bool {
 	if m := find(goroutineLine(), "goroutine ", line); m != nil && r.kind != dataRace {
 		r.ended = !r.tentative
 		if r.tentative && m[1] != "0" { // which is the scheduler
@@ -66,7 +66,7 @@ func (r *report) takeGoCall(line string) bool {
 }
 
 // takeGoSource reads a frame's second line. One with no offset must be a source's path, after the prefix that the call had.
-func (r *report) takeGoSource(line string, cache frameCache) bool {
+func (r *report) takeGoSource(line string, cache *frameCache) bool {
 	m := goSource().FindStringSubmatch(line)
 	if m == nil {
 		return false

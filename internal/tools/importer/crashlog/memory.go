@@ -35,7 +35,7 @@ func (h *memoryHistory) take(raw []byte) {
 }
 
 // stacks ends each where that of a thread's creation starts, or at a frame that is out of order, which is another's.
-func (h *memoryHistory) stacks(cache frameCache) (stacks []stack) {
+func (h *memoryHistory) stacks(cache *frameCache) (stacks []stack) {
 	var open *stack
 	for raw := range bytes.Lines(h.text) {
 		line := plain(raw)

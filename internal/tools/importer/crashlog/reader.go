@@ -15,7 +15,7 @@ type reader struct {
 	options Options
 	log     Log
 	named   map[string]int // places in log.Faults
-	cache   frameCache
+	cache   *frameCache
 
 	open *report // the report whose lines are being read
 	last *report // the one before it, held back since open may be its abort
@@ -37,7 +37,7 @@ type reader struct {
 }
 
 func newReader(options Options) *reader {
-	return &reader{options: options, named: map[string]int{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: frameCache{}}
+	return &reader{options: options, named: map[string]int{}, summaryDue: map[bool]bool{}, summaries: map[string]bool{}, cache: new(frameCache)}
 }
 
 var errHeadless = errors.New("this belongs to a report whose first line is missing or not understood; keep the whole log")

@@ -139,7 +139,7 @@ func (r *report) absorb(next *report) bool {
 }
 
 // text is the body of the fault's claim.
-func (r *report) text(cache frameCache) string {
+func (r *report) text(cache *frameCache) string {
 	lines := []string{r.heading}
 	if r.message != "" {
 		lines[0] += ": " + baseName(r.site) + ": runtime error: " + r.message

@@ -9,7 +9,7 @@ import (
 )
 
 // take reads a line that follows the heading, and reports whether it is a part of the report.
-func (r *report) take(line string, cache frameCache) bool {
+func (r *report) take(line string, cache *frameCache) bool {
 	r.taken++
 	switch r.syntax {
 	case goSyntax:
@@ -80,7 +80,7 @@ func (r *report) takeTitle(line string) bool {
 	return false
 }
 
-func (r *report) takeSanitizer(line string, cache frameCache) bool {
+func (r *report) takeSanitizer(line string, cache *frameCache) bool {
 	number, f, isFrame := cache.sanitizerFrame(line)
 	afterFrame := r.afterFrame
 	// UBSan may print no stack, and no end to one. A frame that the tool wrote gives its place.
