@@ -53,7 +53,7 @@ func TestWhatIsBeforeTheHorizonIsGone(t *testing.T) {
 	equal(t, "a batch", fmt.Sprint(results[0].Error.Status, results[1].Error == nil), "410 true")
 }
 
-// Each of ten days has two lone claims, and a finding of two that stays.
+// Each of ten days has two under-replicated claims, and a finding of two that stays.
 func TestADryRunSaysWhatIsNewlyDroppedAndHowFastTheRestGrows(t *testing.T) {
 	n, today := newTestNode(t), time.Now().Truncate(time.Hour)
 	for day := range 10 {

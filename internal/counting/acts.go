@@ -15,12 +15,12 @@ type belonging struct {
 	sightedBy int32  // the claim of the lowest id that has it, or None
 	tiedTo    uint32 // the name that it is tied to there, or 0
 	tied      int32  // a list of all that are tied to it, and perhaps of some that were
-	// isRun says that some label has it among its runs. Until then no fate depends on its act or its users, which are not kept in order.
+	// isRun says that some label has it among its runs. Until then no status depends on its act or its users, which are not kept in order.
 	isRun bool
 }
 
 // tie takes in the runs and reports of a new claim, which may come before those that had them first.
-func (r *Reckoning) tie(i int32) {
+func (r *Evaluation) tie(i int32) {
 	for _, label := range r.basisOf(i).ties {
 		for int(max(label.Run, label.Report)) >= len(r.byNumber) {
 			r.byNumber = append(r.byNumber, run{belonging{0, None, 0, None, false}, None, None, None, None, math.MaxUint64, 0})
@@ -39,7 +39,7 @@ func (r *Reckoning) tie(i int32) {
 	}
 }
 
-func (r *Reckoning) sight(i int32, number, tiedTo uint32) {
+func (r *Evaluation) sight(i int32, number, tiedTo uint32) {
 	b := &r.byNumber[number].belonging
 	if b.sightedBy != None && !r.before(i, b.sightedBy) {
 		return
@@ -57,7 +57,7 @@ func (r *Reckoning) sight(i int32, number, tiedTo uint32) {
 }
 
 // assign puts a run or a report in an act, with all that is tied to it.
-func (r *Reckoning) assign(number, act uint32) {
+func (r *Evaluation) assign(number, act uint32) {
 	was := r.byNumber[number].act
 	r.byNumber[number].act = act
 	if was == 0 || was == act || !r.byNumber[number].isRun {
@@ -70,7 +70,7 @@ func (r *Reckoning) assign(number, act uint32) {
 	}
 }
 
-func (r *Reckoning) tiedTo(number uint32) iter.Seq[uint32] {
+func (r *Evaluation) tiedTo(number uint32) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for link := r.byNumber[number].tied; link != None; link = r.members[link].next {
 			if tied := uint32(r.members[link].member); r.byNumber[tied].tiedTo == number && !yield(tied) {
@@ -81,7 +81,7 @@ func (r *Reckoning) tiedTo(number uint32) iter.Seq[uint32] {
 }
 
 // used yields the acts, the run and the report of each of a live claim's roots, with the root's time.
-func (r *Reckoning) used(i int32) iter.Seq2[uint32, uint64] {
+func (r *Evaluation) used(i int32) iter.Seq2[uint32, uint64] {
 	return func(yield func(number uint32, at uint64) bool) {
 		for _, u := range r.basisOf(i).uses {
 			for number := range u.runs {

@@ -8,8 +8,8 @@ import (
 
 // Basis is what a claim's roots come to. It never changes.
 type Basis struct {
-	// Fate is Inert, Overloaded, Unfounded or else Stands. Only then is all the rest set.
-	Fate Fate
+	// Status is Inert, Overloaded, Unfounded or else Stands. Only then is all the rest set.
+	Status Status
 	// ties has the labels of the roots that are not voided or revoked, so no retraction changes it.
 	ties []Label
 	// uses has the runs of the roots that are not withdrawn. Each of needs is those of them in a
@@ -59,9 +59,9 @@ func (s *runSet) meets(other *runSet) bool {
 
 // The bases that say only why a claim does not stand.
 var (
-	NotOwn     = &Basis{Fate: Inert}
-	overloaded = &Basis{Fate: Overloaded}
-	unfounded  = &Basis{Fate: Unfounded}
+	NotOwn     = &Basis{Status: Inert}
+	overloaded = &Basis{Status: Overloaded}
+	unfounded  = &Basis{Status: Unfounded}
 )
 
 // Unshared returns the basis of roots that have no run, given the latest Tested of those that
@@ -70,7 +70,7 @@ func Unshared(newest uint64, founded bool) *Basis {
 	if !founded {
 		return unfounded
 	}
-	return &Basis{Fate: Stands, newest: newest}
+	return &Basis{Status: Stands, newest: newest}
 }
 
 // Root is an observation beneath a conclusion.
@@ -169,7 +169,7 @@ func (f *Footing) Basis(byName func(a, b uint32) int) *Basis {
 		})
 	}
 	if f.needs[runSet{}] > 0 {
-		return &Basis{Fate: Unfounded, ties: ties}
+		return &Basis{Status: Unfounded, ties: ties}
 	}
 	return &Basis{Stands, ties, slices.Clone(f.uses), slices.Collect(maps.Keys(f.needs)), f.newest}
 }

@@ -40,7 +40,7 @@ type Claim struct {
 	Target           uint32 // of a Retraction: the enrolment that signed its parent
 	Role             Role
 	Timed            bool // of a Retraction: it goes by its own time, and not by its id
-	// Member tells apart the findings of a group that are reckoned as one.
+	// Member tells apart the findings of a group that are evaluated as one.
 	Member uint8
 }
 
@@ -75,12 +75,12 @@ type Linked struct {
 // Order compares two claims as their ids compare.
 type Order func(a, b *Claim) int
 
-// Fate says whether a claim stands, or else why not. Where several reasons hold, it is the first.
-type Fate uint8
+// Status says whether a claim stands, or else why not. Where several reasons hold, it is the first.
+type Status uint8
 
-// The fates.
+// The statuses.
 const (
-	Inert Fate = iota // it is not Own
+	Inert Status = iota // it is not Own
 	Stands
 	Revoked
 	Voided     // or it repeats a claim that is: see keys
@@ -90,11 +90,11 @@ const (
 	Copied     // in some finding, earlier standing claims of other origins have used the runs of all its roots that are left
 )
 
-// Live reports whether nothing but other origins' claims could keep a claim with this fate from standing.
-func (f Fate) Live() bool { return f == Stands || f == Copied }
+// Live reports whether nothing but other origins' claims could keep a claim with this status from standing.
+func (f Status) Live() bool { return f == Stands || f == Copied }
 
-// FateAlone returns Inert, Revoked, Voided or Stands: what the records alone say of a claim.
-func (c *Census) FateAlone(claim *Claim) Fate {
+// StatusAlone returns Inert, Revoked, Voided or Stands: what the records alone say of a claim.
+func (c *SignerTable) StatusAlone(claim *Claim) Status {
 	switch {
 	case claim.Role != Own:
 		return Inert

@@ -3,7 +3,7 @@ package counting
 import "slices"
 
 // A statement that is voided or retracted spends its key, and an observation its run and its report too. A later
-// claim of its origin whose key is spent repeats it, and has the fate of the first that spent it.
+// claim of its origin whose key is spent repeats it, and has the status of the first that spent it.
 
 // Names yields the numbers that a statement would spend, each once.
 func (c *Claim) Names(yield func(number uint32) bool) {
@@ -18,7 +18,7 @@ func (c *Claim) Names(yield func(number uint32) bool) {
 	}
 }
 
-// keys is a Reckoning's keys.
+// keys is an Evaluation's keys.
 type keys struct {
 	byKey map[ownKey]*key
 	spent []*key // since the last withdrawRepeats
@@ -37,8 +37,8 @@ type key struct {
 }
 
 // keyOf returns a key of a claim's origin.
-func (r *Reckoning) keyOf(i int32, number uint32) *key {
-	own := ownKey{r.census.Origin(r.claims[i].Enrolment), number, r.claims[i].Member}
+func (r *Evaluation) keyOf(i int32, number uint32) *key {
+	own := ownKey{r.signerTable.Origin(r.claims[i].Enrolment), number, r.claims[i].Member}
 	if r.byKey == nil {
 		r.byKey = map[ownKey]*key{}
 	}
@@ -49,7 +49,7 @@ func (r *Reckoning) keyOf(i int32, number uint32) *key {
 }
 
 // repeatsWithdrawn notes the key of a new claim, and settles the claim if that is spent.
-func (r *Reckoning) repeatsWithdrawn(i int32) bool {
+func (r *Evaluation) repeatsWithdrawn(i int32) bool {
 	if r.claims[i].Key == 0 {
 		return false
 	}
@@ -58,7 +58,7 @@ func (r *Reckoning) repeatsWithdrawn(i int32) bool {
 	return r.withdrawIfLater(i, k)
 }
 
-func (r *Reckoning) withdrawIfLater(i int32, k *key) bool {
+func (r *Evaluation) withdrawIfLater(i int32, k *key) bool {
 	if k.spentBy == None || !r.before(k.spentBy, i) {
 		return false
 	}
@@ -68,7 +68,7 @@ func (r *Reckoning) withdrawIfLater(i int32, k *key) bool {
 }
 
 // spend is for a claim that has just been voided or retracted.
-func (r *Reckoning) spend(i int32) {
+func (r *Evaluation) spend(i int32) {
 	for number := range r.claims[i].Names {
 		if k := r.keyOf(i, number); k.spentBy == None || r.before(i, k.spentBy) {
 			k.spentBy = i
@@ -80,7 +80,7 @@ func (r *Reckoning) spend(i int32) {
 }
 
 // withdrawRepeats settles the claims whose keys have just been spent.
-func (r *Reckoning) withdrawRepeats() {
+func (r *Evaluation) withdrawRepeats() {
 	for _, k := range r.spent {
 		k.listed, k.users = false, slices.DeleteFunc(k.users, func(i int32) bool { return r.states[i].withdrawn != Inert })
 		for _, i := range k.users {

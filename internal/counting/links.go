@@ -1,17 +1,17 @@
 package counting
 
 // A link says that two subjects are one bug. Subjects that holding links connect are a group, and the group's findings
-// with one verdict are reckoned as one. An origin or a run then counts once, and the latest resolve is that of them all.
+// with one verdict are evaluated as one. An origin or a run then counts once, and the latest resolve is that of them all.
 // Only what withdraws a claim stays within its own finding, which Claim.Member tells.
 
 // MostJoined is the most subjects of a group that is joined.
 const MostJoined = 256
 
 // Curator reports whether an enrolment's word alone makes a link hold.
-func (c *Census) Curator(enrolment uint32) bool { return c.members[enrolment].Curator }
+func (c *SignerTable) Curator(enrolment uint32) bool { return c.members[enrolment].Curator }
 
 // Holds reports whether a link with these claims has standing witnesses on two nodes, or a curator's standing claim.
-func (r *Reckoning) Holds() bool {
+func (r *Evaluation) Holds() bool {
 	holds := r.numbers.Nodes > 1
 	for i := 0; i < len(r.states) && !holds; i++ {
 		holds = r.isCurated(i)
@@ -19,12 +19,12 @@ func (r *Reckoning) Holds() bool {
 	return holds
 }
 
-func (r *Reckoning) isCurated(i int) bool {
-	return r.states[i].fate == Stands && r.census.Curator(r.claims[i].Enrolment)
+func (r *Evaluation) isCurated(i int) bool {
+	return r.states[i].status == Stands && r.signerTable.Curator(r.claims[i].Enrolment)
 }
 
 // Curators is Witnesses for the claims that were signed as a curator.
-func (r *Reckoning) Curators(order Order) map[uint32]uint64 {
+func (r *Evaluation) Curators(order Order) map[uint32]uint64 {
 	return r.firstOfEach(r.isCurated, order)
 }
 
@@ -37,7 +37,7 @@ type originInMember struct {
 }
 
 // barsOf returns those of a claim's origin and finding.
-func (r *Reckoning) barsOf(i int32) *bars {
+func (r *Evaluation) barsOf(i int32) *bars {
 	key := originInMember{r.originOf(i), r.claims[i].Member}
 	if key.member == 0 {
 		return &key.origin.bars

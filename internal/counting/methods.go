@@ -18,14 +18,14 @@ func MethodOf(name string) Method {
 }
 
 // proposeMethod lets a standing claim give its origin's method, unless one with a lower id does.
-func (r *Reckoning) proposeMethod(o *origin, i int32) {
+func (r *Evaluation) proposeMethod(o *origin, i int32) {
 	if r.claims[i].Method != 0 && (o.method == None || r.before(i, o.method)) {
 		r.seatMethod(o, i)
 	}
 }
 
 // seatMethod makes a claim, or None, the one that gives an origin's method.
-func (r *Reckoning) seatMethod(o *origin, i int32) {
+func (r *Evaluation) seatMethod(o *origin, i int32) {
 	if r.methods == nil {
 		r.methods = map[Method]int{}
 	}
@@ -34,7 +34,7 @@ func (r *Reckoning) seatMethod(o *origin, i int32) {
 	o.method = i
 }
 
-func (r *Reckoning) countMethod(i int32, up bool) {
+func (r *Evaluation) countMethod(i int32, up bool) {
 	if i != None {
 		method := r.claims[i].Method
 		r.methods[method] = tick(r.methods[method], up, &r.numbers.Methods)

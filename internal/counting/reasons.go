@@ -6,11 +6,11 @@ import (
 	"slices"
 )
 
-// Reasons says which of a finding's claims must stay, so that those which do stay keep their fates when the rest go.
+// Reasons says which of a finding's claims must stay, so that those which do stay keep their statuses when the rest go.
 // Its answers do not depend on the order of acceptance. It takes for granted that all retractions and all ancestors stay.
 type Reasons struct {
-	r *Reckoning
-	// No claim is expected whose clock is below horizon, so only a retraction or a record can change the fate of one that is.
+	r *Evaluation
+	// No claim is expected whose clock is below horizon, so only a retraction or a record can change the status of one that is.
 	horizon uint64
 	stays   func(seq uint64)
 	// reported is the runs whose first report has been named.
@@ -18,7 +18,7 @@ type Reasons struct {
 }
 
 // WithReasons calls fn with Reasons that call stays for each claim that they name, perhaps several times.
-func (r *Reckoning) WithReasons(facts Facts, horizon uint64, stays func(seq uint64), fn func(*Reasons)) {
+func (r *Evaluation) WithReasons(facts Facts, horizon uint64, stays func(seq uint64), fn func(*Reasons)) {
 	defer r.borrow(facts)()
 	fn(&Reasons{r, horizon, stays, map[uint32]bool{}})
 }
@@ -46,7 +46,7 @@ func (s *Reasons) Of(seq uint64) (redates bool) {
 	found, _ := slices.BinarySearchFunc(r.claims, seq, func(c Claim, seq uint64) int { return cmp.Compare(c.Seq, seq) })
 	i := int32(found)
 	s.of(i)
-	if r.states[i].fate.Live() && !s.isOld(i) {
+	if r.states[i].status.Live() && !s.isOld(i) {
 		for number, at := range r.used(i) {
 			redates = redates || at < s.horizon && at == r.byNumber[number].reported && r.byNumber[number].sightedBy != i
 		}
@@ -57,10 +57,10 @@ func (s *Reasons) Of(seq uint64) (redates bool) {
 func (s *Reasons) of(i int32) {
 	r := s.r
 	c, state := &r.claims[i], &r.states[i]
-	if k := r.byKey[ownKey{r.census.Origin(c.Enrolment), c.Key, c.Member}]; k != nil {
+	if k := r.byKey[ownKey{r.signerTable.Origin(c.Enrolment), c.Key, c.Member}]; k != nil {
 		s.name(k.spentBy)
 	}
-	if !r.isOwn(i) || state.fate == Revoked || state.withdrawn == Voided {
+	if !r.isOwn(i) || state.status == Revoked || state.withdrawn == Voided {
 		return
 	}
 	b := r.basisOf(i)
@@ -73,12 +73,12 @@ func (s *Reasons) of(i int32) {
 			s.allOf(label)
 		}
 	}
-	if !s.isOld(i) || !state.fate.Live() {
+	if !s.isOld(i) || !state.status.Live() {
 		return
 	}
 	// An old claim gets only what it needs as things are. Or conclusions that each share a run with the last would all stay.
 	for _, u := range uses {
-		if state.fate == Copied {
+		if state.status == Copied {
 			s.name(r.user(u.Label, i))
 		}
 		for _, number := range r.dating(u.Label) {
@@ -118,14 +118,14 @@ func (s *Reasons) firstReport(number uint32) {
 }
 
 // firstToDate looks among the members of a name, and of those that are tied to it, which may have come to its act since they joined.
-func (r *Reckoning) firstToDate(number, among uint32) int32 {
+func (r *Evaluation) firstToDate(number, among uint32) int32 {
 	first := int32(None)
 	for tied := range r.tiedTo(among) {
 		first = r.earlier(first, r.firstToDate(number, tied))
 	}
 	for link := r.byNumber[among].members; link != None; link = r.members[link].next {
 		i := r.members[link].member
-		if !r.states[i].fate.Live() {
+		if !r.states[i].status.Live() {
 			continue
 		}
 		for used, at := range r.used(i) {
@@ -149,10 +149,10 @@ func (s *Reasons) Resolve() {
 func (s *Reasons) Withdrawn(mostVoided int) {
 	var voided []int32
 	for i := range int32(len(s.r.states)) {
-		switch fate := s.r.states[i].withdrawn; {
-		case fate == Voided && s.r.spendsFirst(i):
+		switch status := s.r.states[i].withdrawn; {
+		case status == Voided && s.r.spendsFirst(i):
 			voided = append(voided, i)
-		case fate == Retracted && (s.r.spendsFirst(i) || !s.isOld(s.r.retractionOf(i))):
+		case status == Retracted && (s.r.spendsFirst(i) || !s.isOld(s.r.retractionOf(i))):
 			s.name(i)
 		}
 	}
@@ -164,7 +164,7 @@ func (s *Reasons) Withdrawn(mostVoided int) {
 }
 
 // spendsFirst reports whether a withdrawn statement spends a name that no earlier one of its enrolment has spent in the same way.
-func (r *Reckoning) spendsFirst(i int32) bool {
+func (r *Evaluation) spendsFirst(i int32) bool {
 	for number := range r.claims[i].Names {
 		first := r.keyOf(i, number).spentBy
 		if first == i || r.claims[first].Enrolment != r.claims[i].Enrolment || r.states[first].withdrawn != r.states[i].withdrawn {
@@ -189,10 +189,10 @@ func (s *Reasons) Witnesses(most int) {
 		return r.facts.Order(&r.claims[b.claim], &r.claims[a.claim])
 	}
 	for i := range int32(len(r.states)) {
-		if r.states[i].fate != Stands || !s.isOld(i) {
+		if r.states[i].status != Stands || !s.isOld(i) {
 			continue
 		}
-		w, origin := witness{i, r.lateness(i)}, r.census.Origin(r.claims[i].Enrolment)
+		w, origin := witness{i, r.lateness(i)}, r.signerTable.Origin(r.claims[i].Enrolment)
 		if last, known := latest[origin]; !known || latestFirst(w, last) < 0 {
 			latest[origin] = w
 		}

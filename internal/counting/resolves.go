@@ -6,8 +6,8 @@ import (
 )
 
 // resolve takes in a Resolution.
-func (r *Reckoning) resolve(i int32) {
-	if c := &r.claims[i]; !r.census.Revoked(c.Enrolment) && !r.census.Voided(c.Enrolment, c.At, c.At) {
+func (r *Evaluation) resolve(i int32) {
+	if c := &r.claims[i]; !r.signerTable.Revoked(c.Enrolment) && !r.signerTable.Voided(c.Enrolment, c.At, c.At) {
 		r.resolves = append(r.resolves, i)
 		if latest := r.numbers.Resolve; latest == None || r.byTime(i, latest) > 0 {
 			r.resolveBy(i)
@@ -16,7 +16,7 @@ func (r *Reckoning) resolve(i int32) {
 }
 
 // SeenSince returns the seq of each origin's latest claim among those that the resolve leaves open.
-func (r *Reckoning) SeenSince(order Order) map[uint32]uint64 {
+func (r *Evaluation) SeenSince(order Order) map[uint32]uint64 {
 	if r.numbers.Resolve == None || r.numbers.Open == 0 {
 		return nil
 	}
@@ -24,14 +24,14 @@ func (r *Reckoning) SeenSince(order Order) map[uint32]uint64 {
 }
 
 // firstOfEach returns the seq of each origin's first claim in some order, among those that are wanted.
-func (r *Reckoning) firstOfEach(wanted func(i int) bool, order Order) map[uint32]uint64 {
+func (r *Evaluation) firstOfEach(wanted func(i int) bool, order Order) map[uint32]uint64 {
 	first, seqs := map[uint32]*Claim{}, map[uint32]uint64{}
 	for i := range r.states {
 		if !wanted(i) {
 			continue
 		}
 		c := &r.claims[i]
-		origin := r.census.Origin(c.Enrolment)
+		origin := r.signerTable.Origin(c.Enrolment)
 		if first[origin] == nil || order(c, first[origin]) < 0 {
 			first[origin], seqs[origin] = c, c.Seq
 		}
@@ -40,7 +40,7 @@ func (r *Reckoning) firstOfEach(wanted func(i int) bool, order Order) map[uint32
 }
 
 // reopen takes in a Reopening.
-func (r *Reckoning) reopen(i int32) {
+func (r *Evaluation) reopen(i int32) {
 	c := r.claims[i]
 	at := slices.IndexFunc(r.resolves, func(resolve int32) bool { return r.claims[resolve].Seq == c.Parent })
 	if at < 0 {
@@ -48,7 +48,7 @@ func (r *Reckoning) reopen(i int32) {
 	}
 	resolve := r.resolves[at]
 	c.Target = r.claims[resolve].Enrolment
-	if !r.census.Honours(&c) {
+	if !r.signerTable.Honours(&c) {
 		return
 	}
 	if r.resolves = slices.Delete(r.resolves, at, at+1); len(r.resolves) == 0 {
@@ -58,7 +58,7 @@ func (r *Reckoning) reopen(i int32) {
 	}
 }
 
-func (r *Reckoning) byTime(i, j int32) int {
+func (r *Evaluation) byTime(i, j int32) int {
 	if a, b := &r.claims[i], &r.claims[j]; a.At == b.At {
 		return r.facts.Order(a, b)
 	}
@@ -66,20 +66,20 @@ func (r *Reckoning) byTime(i, j int32) int {
 }
 
 // resolveBy makes a resolve the latest, or None, and finds which claims that leaves open.
-func (r *Reckoning) resolveBy(resolve int32) {
+func (r *Evaluation) resolveBy(resolve int32) {
 	if r.numbers.Resolve == None {
 		r.numbers.Open = 0 // it was only a copy of Count
 	}
 	r.numbers.Resolve = resolve
 	for i := range r.states {
-		if r.states[i].fate == Stands {
+		if r.states[i].status == Stands {
 			r.settle(int32(i), Stands)
 		}
 	}
 }
 
 // lateness returns the time of a live claim's newest root. One with a run is as late as the first sighting of its act, or of its report if that is later.
-func (r *Reckoning) lateness(i int32) uint64 {
+func (r *Evaluation) lateness(i int32) uint64 {
 	b := r.basisOf(i)
 	at := b.newest
 	for _, u := range b.uses {
@@ -91,7 +91,7 @@ func (r *Reckoning) lateness(i int32) uint64 {
 }
 
 // dating returns a label's act, and its report or else its run.
-func (r *Reckoning) dating(l Label) [2]uint32 {
+func (r *Evaluation) dating(l Label) [2]uint32 {
 	lead, _ := l.names()
 	return [2]uint32{r.byNumber[lead].act, cmp.Or(l.Report, l.Run)}
 }

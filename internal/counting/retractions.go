@@ -4,8 +4,8 @@ import "cmp"
 
 // A Timed retraction withdraws its parent, and its origin's statements with a lower own time. Another withdraws those with a lower id.
 
-// retract takes in a Retraction that the census honours.
-func (r *Reckoning) retract(retraction int32) {
+// retract takes in a Retraction that the signer table honours.
+func (r *Evaluation) retract(retraction int32) {
 	c, o := &r.claims[retraction], r.originOf(retraction)
 	latest := &r.barsOf(retraction).byID
 	if c.Timed {
@@ -33,12 +33,12 @@ func (r *Reckoning) retract(retraction int32) {
 }
 
 // isLater compares a retraction with another of its sort, or None.
-func (r *Reckoning) isLater(i, j int32) bool {
+func (r *Evaluation) isLater(i, j int32) bool {
 	return j == None || cmp.Or(cmp.Compare(r.claims[i].OwnTime, r.claims[j].OwnTime), r.facts.Order(&r.claims[i], &r.claims[j])) > 0
 }
 
 // covers reports whether a retraction, or None, is later than one of its origin's statements.
-func (r *Reckoning) covers(retraction, i int32) bool {
+func (r *Evaluation) covers(retraction, i int32) bool {
 	switch {
 	case retraction == None || r.claims[retraction].Member != r.claims[i].Member:
 		return false
@@ -49,7 +49,7 @@ func (r *Reckoning) covers(retraction, i int32) bool {
 }
 
 // retractionOf returns a retraction that withdraws a statement, or None.
-func (r *Reckoning) retractionOf(i int32) int32 {
+func (r *Evaluation) retractionOf(i int32) int32 {
 	latest := r.barsOf(i)
 	for _, retraction := range [...]int32{latest.timed, latest.byID} {
 		if r.covers(retraction, i) {
@@ -63,17 +63,17 @@ func (r *Reckoning) retractionOf(i int32) int32 {
 }
 
 // withdraw notes that a void or a retraction covers a statement.
-func (r *Reckoning) withdraw(i int32, fate Fate) {
-	r.states[i].withdrawn = fate
+func (r *Evaluation) withdraw(i int32, status Status) {
+	r.states[i].withdrawn = status
 	if r.isOwn(i) {
 		r.leaveRuns(i)
-		r.settle(i, fate)
+		r.settle(i, status)
 	}
 	r.spend(i)
 }
 
 // Retraction returns the index of the retraction behind a Retracted observation or derivation.
-func (r *Reckoning) Retraction(i int, facts Facts) int {
+func (r *Evaluation) Retraction(i int, facts Facts) int {
 	defer r.borrow(facts)()
 	retracted := int32(i)
 	if r.states[i].withdrawn != Retracted {

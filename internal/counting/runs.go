@@ -12,7 +12,7 @@ import (
 // A root uses its act, its run and its report, and is fresh if no other origin has used either of the first two.
 // If its key is its report, that is judged as a run too.
 
-// runs is a Reckoning's runs.
+// runs is an Evaluation's runs.
 type runs struct {
 	byNumber  []run
 	members   []membership
@@ -34,7 +34,7 @@ type run struct {
 type membership struct{ member, next int32 }
 
 // joinRuns makes a claim a member of its runs, and reports whether that dates one from before the resolve.
-func (r *Reckoning) joinRuns(i int32) (predates bool) {
+func (r *Evaluation) joinRuns(i int32) (predates bool) {
 	for number, at := range r.used(i) {
 		run := &r.byNumber[number]
 		if resolve := r.numbers.Resolve; resolve != None && run.first != None {
@@ -47,30 +47,30 @@ func (r *Reckoning) joinRuns(i int32) (predates bool) {
 }
 
 // leaveRuns disturbs the runs that will miss a claim which is about to lose some or all of them.
-func (r *Reckoning) leaveRuns(i int32) {
-	if fate := r.states[i].fate; fate.Live() {
+func (r *Evaluation) leaveRuns(i int32) {
+	if status := r.states[i].status; status.Live() {
 		for number, at := range r.used(i) {
-			if fate == Stands || at == r.byNumber[number].reported {
+			if status == Stands || at == r.byNumber[number].reported {
 				r.disturbRun(number)
 			}
 		}
 	}
 }
 
-func (r *Reckoning) disturb(i int32) {
+func (r *Evaluation) disturb(i int32) {
 	for number := range r.used(i) {
 		r.disturbRun(number)
 	}
 }
 
-func (r *Reckoning) disturbRun(number uint32) {
+func (r *Evaluation) disturbRun(number uint32) {
 	if run := &r.byNumber[number]; run.visit <= r.visit {
 		run.visit, r.disturbed = r.visit+1, append(r.disturbed, number)
 	}
 }
 
 // user returns the first standing user of a label's runs or of their acts that is earlier than a claim and of another origin, or None.
-func (r *Reckoning) user(label Label, i int32) int32 {
+func (r *Evaluation) user(label Label, i int32) int32 {
 	user := int32(None)
 	for number := range label.runs {
 		user = r.earlier(user, r.userOf(number, i))
@@ -82,14 +82,14 @@ func (r *Reckoning) user(label Label, i int32) int32 {
 }
 
 // earlier returns the claim of the lower id. Either may be None.
-func (r *Reckoning) earlier(i, j int32) int32 {
+func (r *Evaluation) earlier(i, j int32) int32 {
 	if i == None || j != None && r.before(j, i) {
 		return j
 	}
 	return i
 }
 
-func (r *Reckoning) userOf(number uint32, i int32) int32 {
+func (r *Evaluation) userOf(number uint32, i int32) int32 {
 	user := r.byNumber[number].first
 	if user != None && r.sameOrigin(user, i) {
 		user = r.byNumber[number].rival
@@ -101,7 +101,7 @@ func (r *Reckoning) userOf(number uint32, i int32) int32 {
 }
 
 // unmet calls fn for each of a claim's needs that has no fresh run.
-func (r *Reckoning) unmet(i int32, fn func(need *runSet)) {
+func (r *Evaluation) unmet(i int32, fn func(need *runSet)) {
 	var fresh runSet
 	b := r.basisOf(i)
 	for place, u := range b.uses {
@@ -116,14 +116,14 @@ func (r *Reckoning) unmet(i int32, fn func(need *runSet)) {
 	}
 }
 
-func (r *Reckoning) isFresh(i int32) bool {
+func (r *Evaluation) isFresh(i int32) bool {
 	fresh := true
 	r.unmet(i, func(*runSet) { fresh = false })
 	return fresh
 }
 
 // isLastUser reports whether no later claim of another origin can be standing on any of a claim's runs.
-func (r *Reckoning) isLastUser(i int32) bool {
+func (r *Evaluation) isLastUser(i int32) bool {
 	for number := range r.used(i) {
 		if run := &r.byNumber[number]; run.isRun && run.first != None && (run.rival != None || !r.sameOrigin(run.first, i)) && r.before(i, run.last) {
 			return false
@@ -133,7 +133,7 @@ func (r *Reckoning) isLastUser(i int32) bool {
 }
 
 // judge settles a live claim, given all the earlier ones. If it is fresh, isLastUser must be true of it.
-func (r *Reckoning) judge(i int32) {
+func (r *Evaluation) judge(i int32) {
 	if !r.isFresh(i) {
 		r.settle(i, Copied)
 		return
@@ -154,7 +154,7 @@ func (r *Reckoning) judge(i int32) {
 	}
 }
 
-func (r *Reckoning) judgeDisturbed() {
+func (r *Evaluation) judgeDisturbed() {
 	if len(r.disturbed) == 0 {
 		return
 	}
@@ -167,7 +167,7 @@ func (r *Reckoning) judgeDisturbed() {
 		}
 		for link := &run.members; *link != None; {
 			m := &r.members[*link]
-			if s := &r.states[m.member]; !s.fate.Live() {
+			if s := &r.states[m.member]; !s.status.Live() {
 				*link = m.next
 				continue
 			} else if s.visit <= r.visit {
@@ -190,8 +190,8 @@ func (r *Reckoning) judgeDisturbed() {
 }
 
 // Original returns the index of the first claim that keeps a Copied one from standing, and the runs by which it does.
-func (r *Reckoning) Original(i int, order Order) (original int, runs []uint32) {
-	defer r.borrow(Facts{Census: &r.census, Order: order})()
+func (r *Evaluation) Original(i int, order Order) (original int, runs []uint32) {
+	defer r.borrow(Facts{SignerTable: &r.signerTable, Order: order})()
 	var stale runSet
 	r.unmet(int32(i), func(need *runSet) {
 		for word := range stale {

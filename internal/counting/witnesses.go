@@ -4,7 +4,7 @@ package counting
 // node alone, so to repeat itself from another machine raises nothing.
 
 // propose makes a standing claim its origin's witness, unless that has a lower id.
-func (r *Reckoning) propose(o *origin, i int32) {
+func (r *Evaluation) propose(o *origin, i int32) {
 	if o.witness == None || r.before(i, o.witness) {
 		r.seat(o, i)
 	}
@@ -12,7 +12,7 @@ func (r *Reckoning) propose(o *origin, i int32) {
 }
 
 // unseat takes away the places that a claim had while it stood.
-func (r *Reckoning) unseat(o *origin, i int32) {
+func (r *Evaluation) unseat(o *origin, i int32) {
 	if o.witness == i || o.method == i {
 		r.unseated = append(r.unseated, o)
 	}
@@ -25,24 +25,24 @@ func (r *Reckoning) unseat(o *origin, i int32) {
 }
 
 // seat makes a claim, or None, an origin's witness.
-func (r *Reckoning) seat(o *origin, i int32) {
+func (r *Evaluation) seat(o *origin, i int32) {
 	r.countNode(o.witness, false)
 	r.countNode(i, true)
 	o.witness = i
 }
 
-func (r *Reckoning) countNode(witness int32, up bool) {
+func (r *Evaluation) countNode(witness int32, up bool) {
 	if witness != None {
-		node := r.census.nodes[r.claims[witness].Enrolment]
+		node := r.signerTable.nodes[r.claims[witness].Enrolment]
 		r.nodes[node] = tick(r.nodes[node], up, &r.numbers.Nodes)
 	}
 }
 
 // reseat finds the witnesses of the origins that have lost theirs.
-func (r *Reckoning) reseat() {
+func (r *Evaluation) reseat() {
 	for _, o := range r.unseated {
 		for i := o.claims; i != None && o.standing > 0; i = r.states[i].inOrigin {
-			if r.states[i].fate == Stands {
+			if r.states[i].status == Stands {
 				r.propose(o, i)
 			}
 		}
@@ -51,7 +51,7 @@ func (r *Reckoning) reseat() {
 }
 
 // Witnesses returns the seq of each counted origin's witness.
-func (r *Reckoning) Witnesses() map[uint32]uint64 {
+func (r *Evaluation) Witnesses() map[uint32]uint64 {
 	seqs := make(map[uint32]uint64, r.numbers.Count)
 	for number, o := range r.origins {
 		if o.witness != None {

@@ -137,9 +137,9 @@ func Judge(f Found, start Start, store Store) (r Record, doubt error) {
 	}
 	n.Unproven = n.Trusted && (was.Unproven || !moved && was.Mounting != 0 && was.Mounting != start.Mounting)
 	n.Blank = r.Lost && !n.Trusted && (store.Claims == 0 || was.Blank)
-	n.Lone, n.LoneAt = was.Lone+store.Claims-min(store.Claims, was.LoneAt), store.Claims
-	if n.Lone > 0 || !known {
-		n.Lone = min(n.Lone, store.Claims) + store.Pending
+	n.UnderReplicated, n.UnderReplicatedAt = was.UnderReplicated+store.Claims-min(store.Claims, was.UnderReplicatedAt), store.Claims
+	if n.UnderReplicated > 0 || !known {
+		n.UnderReplicated = min(n.UnderReplicated, store.Claims) + store.Pending
 	}
 	r.Node = n
 	return r, doubt

@@ -19,7 +19,7 @@ type scene struct {
 // restart is the scene of a sound node that was stopped cleanly.
 func restart() *scene {
 	saved := func() Copy {
-		n := Node{Key: self, Records: 5, Trusted: true, Epochs: map[uint64]uint64{self: 10, peer: 20}, LoneAt: 100, Mounting: 1}
+		n := Node{Key: self, Records: 5, Trusted: true, Epochs: map[uint64]uint64{self: 10, peer: 20}, UnderReplicatedAt: 100, Mounting: 1}
 		return Copy{Record: Record{Started: true, Node: n}, Flushed: new(Flushed)}
 	}
 	return &scene{Found{Inner: saved(), Outer: saved()}, Start{Key: self, Records: 5, Mounting: 1, AwaitsLab: true}, Store{Claims: 100}}
@@ -137,8 +137,8 @@ func TestClaimsSinceTheLastSaveMayHaveOneCopy(t *testing.T) {
 	for story, want := range map[string]uint64{"": 0, "filling": 53, "no-inner": 103} {
 		s := restart().after(story)
 		s.store.Pending = 3
-		if r, _ := Judge(s.Found, s.start, s.store); r.Node.Lone != want {
-			t.Errorf("%q: got %d, want %d", story, r.Node.Lone, want)
+		if r, _ := Judge(s.Found, s.start, s.store); r.Node.UnderReplicated != want {
+			t.Errorf("%q: got %d, want %d", story, r.Node.UnderReplicated, want)
 		}
 	}
 }

@@ -49,9 +49,9 @@ type Node struct {
 	Copied uint64 `cbor:"6,keyasint,omitempty"`
 	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
 	Epochs map[uint64]uint64 `cbor:"7,keyasint,omitempty"`
-	// Lone is at least the number of acknowledged claims that only this disk held, when it had accepted LoneAt.
-	Lone   uint64 `cbor:"8,keyasint,omitempty"`
-	LoneAt uint64 `cbor:"9,keyasint,omitempty"`
+	// UnderReplicated is at least the number of acknowledged claims that only this disk held, when it had accepted UnderReplicatedAt.
+	UnderReplicated   uint64 `cbor:"8,keyasint,omitempty"`
+	UnderReplicatedAt uint64 `cbor:"9,keyasint,omitempty"`
 	// Reclaiming names the nodes that have yet to give back the pending claims that this disk has lost.
 	Reclaiming []string `cbor:"10,keyasint,omitempty"`
 	// Mounting is disk.Mounting of the node's folder.

@@ -65,7 +65,7 @@ func (n *node) mustHold(what string, id claim.ID) {
 	}
 }
 
-// Two nodes drop a lone witness. Its finding then goes on, before the third has collected.
+// Two nodes drop an under-replicated witness. Its finding then goes on, before the third has collected.
 func TestADrainHandsOverWhatDecidesTheCountOfAFindingThatWentOn(t *testing.T) {
 	for _, keepCount := range []uint32{0, 2, 3} {
 		t.Run(fmt.Sprint(keepCount), func(t *testing.T) {

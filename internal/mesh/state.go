@@ -66,11 +66,11 @@ func openState(c Config) (*savedState, protocol.State) {
 	f.readDrained(kept.Found().Rekeyed(n.Key))
 	state := protocol.State{
 		Trusted: n.Trusted, Unproven: n.Unproven, Lost: r.Lost, Blank: n.Blank,
-		Epochs: map[uint64]uint64{}, Lone: n.Lone, Past: n.Past, Reclaiming: slices.Clone(n.Reclaiming),
+		Epochs: map[uint64]uint64{}, UnderReplicated: n.UnderReplicated, Past: n.Past, Reclaiming: slices.Clone(n.Reclaiming),
 	}
 	maps.Copy(state.Epochs, n.Epochs)
 	running := state
-	running.Lone = max(1, state.Lone)
+	running.UnderReplicated = max(1, state.UnderReplicated)
 	if err := f.save(running); err != nil {
 		c.Log.Warn("cannot write the mesh's state", "cause", err)
 	}
@@ -107,7 +107,7 @@ func (f *savedState) save(state protocol.State) error {
 		n := &r.Node
 		r.Lost, n.Blank = r.Lost && state.Lost, n.Blank && state.Blank // a state from before Found may come after it
 		n.Trusted, n.Unproven, n.Epochs, n.Past = state.Trusted, state.Unproven, maps.Clone(state.Epochs), state.Past
-		n.Lone, n.LoneAt, n.Reclaiming = state.Lone, head, slices.Clone(state.Reclaiming)
+		n.UnderReplicated, n.UnderReplicatedAt, n.Reclaiming = state.UnderReplicated, head, slices.Clone(state.Reclaiming)
 		n.Records, n.Holders = f.Registry.View().Issued(), f.holders
 	})
 }

@@ -55,12 +55,12 @@ func decodeReceipt(content []byte) (r receipt, sound bool) {
 
 // state is the first line of stateFile. The second is its CRC-32 in hex.
 type state struct {
-	Version int               `json:"version"`
-	Node    uint64            `json:"node"`
-	Records int               `json:"records"`
-	Trusted bool              `json:"trusted"`
-	Epochs  map[uint64]uint64 `json:"epochs"`
-	Lone    uint64            `json:"one_copy"`
+	Version         int               `json:"version"`
+	Node            uint64            `json:"node"`
+	Records         int               `json:"records"`
+	Trusted         bool              `json:"trusted"`
+	Epochs          map[uint64]uint64 `json:"epochs"`
+	UnderReplicated uint64            `json:"one_copy"`
 	// So many claims had been flushed, the last with this Stamp.
 	Position   uint64   `json:"position"`
 	Stamp      uint32   `json:"stamp"`

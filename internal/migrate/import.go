@@ -95,7 +95,7 @@ func (f *Folder) Import(found *manifest.Found) {
 func (s *state) into(c *manifest.Copy) {
 	c.Started, c.Damaged = true, false
 	c.Node = manifest.Node{
-		Key: s.Node, Records: s.Records, Trusted: s.Trusted, Unproven: s.Unproven, Epochs: s.Epochs, Lone: s.Lone, LoneAt: s.Position,
+		Key: s.Node, Records: s.Records, Trusted: s.Trusted, Unproven: s.Unproven, Epochs: s.Epochs, UnderReplicated: s.UnderReplicated, UnderReplicatedAt: s.Position,
 		Reclaiming: s.Reclaiming, Mounting: s.Mounting, Past: manifest.Past(s.Past),
 	}
 }

@@ -30,7 +30,7 @@ func (f *Folder) Saved(r *manifest.Record) {
 	log, n := f.receipts.save(r), &r.Node
 	s := state{
 		Version: stateVersion, Node: n.Key, Records: n.Records, Trusted: n.Trusted, Unproven: n.Unproven, Epochs: map[uint64]uint64{},
-		Lone: n.Lone + log.Claims - min(log.Claims, n.LoneAt), Position: log.Claims, Stamp: log.Stamp,
+		UnderReplicated: n.UnderReplicated + log.Claims - min(log.Claims, n.UnderReplicatedAt), Position: log.Claims, Stamp: log.Stamp,
 		Past: past(n.Past), Reclaiming: n.Reclaiming, Mounting: n.Mounting, Mirrored: true,
 	}
 	maps.Copy(s.Epochs, n.Epochs)

@@ -23,12 +23,12 @@ func (q *Queries) RecentSpan() time.Duration { return q.meter.Window(time.Now())
 func (q *Queries) Agents() (agents []AgentStats, err error) {
 	err = q.Source.Read(func(p tally.Pinned) error {
 		all, recent := q.meter.Read(time.Now())
-		census, places := &p.State.Census, map[uint32]int{}
-		for enrolment := range uint32(min(len(all), census.Len())) {
-			origin := census.Origin(enrolment)
+		signerTable, places := &p.State.SignerTable, map[uint32]int{}
+		for enrolment := range uint32(min(len(all), signerTable.Len())) {
+			origin := signerTable.Origin(enrolment)
 			if origin == enrolment {
 				places[origin] = len(agents)
-				agents = append(agents, AgentStats{Origin: census.Name(origin)})
+				agents = append(agents, AgentStats{Origin: signerTable.Name(origin)})
 			}
 			a := &agents[places[origin]]
 			a.Claims, a.Bytes = a.Claims+all[enrolment].Claims, a.Bytes+all[enrolment].Bytes

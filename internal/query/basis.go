@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/internal/lineage"
 )
 
-// walks works out the bases of one finding's conclusions, under one census.
+// walks works out the bases of one finding's conclusions, under one signer table.
 type walks struct {
 	spare *walk
 	// long has each origin's last long walk, so that a conclusion which builds on that one costs only its new roots.
@@ -33,23 +33,23 @@ func (w *walks) forget(origin uint32) {
 	}
 }
 
-// basis goes over a conclusion's roots, heeding the retractions below a seq. Like a dossier's load, it does not give up with its caller.
-func (w *walks) basis(v *View, runs *runNames, c *counting.Claim, census *counting.Census, end uint64) (_ *counting.Basis, err error) {
+// basis goes over a conclusion's roots, applying the retractions below a seq. Like a step cache's load, it does not give up with its caller.
+func (w *walks) basis(v *View, runs *runNames, c *counting.Claim, signerTable *counting.SignerTable, end uint64) (_ *counting.Basis, err error) {
 	w.concludes = true
 	row, err := v.Index.Row(c.Seq)
 	if err != nil {
 		return counting.NotOwn, err
 	}
 	if c.Trace.NeedsWalk() {
-		if members, err := v.Index.Graph.Members(row.Origins); err != nil || !census.AllOf(members, c.Enrolment) {
+		if members, err := v.Index.Graph.Members(row.Origins); err != nil || !signerTable.AllOf(members, c.Enrolment) {
 			return counting.NotOwn, err
 		}
 	}
-	withdrawals := withdrawals{View: v, census: census, end: end}
+	withdrawals := withdrawals{View: v, signerTable: signerTable, end: end}
 	if b, err := withdrawals.outlinedBasis(c, row.Anchor); b != nil || err != nil {
 		return cmp.Or(b, counting.NotOwn), err
 	}
-	origin := census.Origin(c.Enrolment)
+	origin := signerTable.Origin(c.Enrolment)
 	k, err := w.take(v, origin, row.Anchor)
 	if err != nil {
 		return counting.NotOwn, err
@@ -100,7 +100,7 @@ func (w *withdrawals) root(seq uint64, names *runNames) (root counting.Root, err
 	if r.HasRun() || r.MayHaveBuiltAt() {
 		c, err = names.claimOf(w.View, &r)
 	}
-	fate, _, fateErr := w.Of(&r)
-	void := w.census.Revoked(r.Signer) || w.census.Voided(r.Signer, r.At, r.At)
-	return counting.Root{Finding: r.Finding, Tested: c.Tested(), Label: c.Label(), Void: void, Withdrawn: void || fate != counting.Stands}, cmp.Or(err, fateErr)
+	status, _, statusErr := w.Of(&r)
+	void := w.signerTable.Revoked(r.Signer) || w.signerTable.Voided(r.Signer, r.At, r.At)
+	return counting.Root{Finding: r.Finding, Tested: c.Tested(), Label: c.Label(), Void: void, Withdrawn: void || status != counting.Stands}, cmp.Or(err, statusErr)
 }

@@ -17,29 +17,29 @@ import (
 
 // outline is the roots beneath an anchor. It never changes.
 type outline struct {
-	newest uint64   // the latest Tested of those that are not withdrawn
-	shaken []shaken // in order
+	newest   uint64     // the latest Tested of those that are not withdrawn
+	affected []affected // in order
 }
 
-// shaken is a finding with a root and a retraction, and whether one of its roots is left.
-type shaken struct {
+// affected is a finding with a root and a retraction, and whether one of its roots is left.
+type affected struct {
 	finding uint64
 	left    bool
 }
 
-// An outline of more than mostShaken findings is of no use. All chains together keep up to about mostOutlines.
-const mostShaken, mostOutlines = 64, 1 << 18
+// An outline of more than mostAffected findings is of no use. All chains together keep up to about mostOutlines.
+const mostAffected, mostOutlines = 64, 1 << 18
 
 func (o outline) join(other outline) outline {
 	o.newest = max(o.newest, other.newest)
-	if len(o.shaken) == 0 || len(other.shaken) > mostShaken {
-		o.shaken = other.shaken
-	} else if len(other.shaken) > 0 && len(o.shaken) <= mostShaken && !slices.Equal(o.shaken, other.shaken) {
-		all := slices.Concat(o.shaken, other.shaken)
-		slices.SortFunc(all, func(a, b shaken) int {
+	if len(o.affected) == 0 || len(other.affected) > mostAffected {
+		o.affected = other.affected
+	} else if len(other.affected) > 0 && len(o.affected) <= mostAffected && !slices.Equal(o.affected, other.affected) {
+		all := slices.Concat(o.affected, other.affected)
+		slices.SortFunc(all, func(a, b affected) int {
 			return cmp.Or(cmp.Compare(a.finding, b.finding), cmp.Compare(Bit(b.left), Bit(a.left)))
 		})
-		o.shaken = slices.CompactFunc(all, func(a, b shaken) bool { return a.finding == b.finding })
+		o.affected = slices.CompactFunc(all, func(a, b affected) bool { return a.finding == b.finding })
 	}
 	return o
 }
@@ -51,7 +51,7 @@ func Bit(set bool) int {
 	return 0
 }
 
-// chain is one enrolment's outlines. They heed its retractions below any seq from one to another, between which it has none.
+// chain is one enrolment's outlines. They apply its retractions below any seq from one to another, between which it has none.
 type chain struct {
 	mu       sync.Mutex
 	outlines map[lineage.Anchor]outline
@@ -85,7 +85,7 @@ func (c *chains) keep(enrolment uint32, k *chain, gained int) {
 
 // outlinedBasis returns the basis of a conclusion, or nil if that takes a walk.
 func (w *withdrawals) outlinedBasis(c *counting.Claim, anchor lineage.Anchor) (_ *counting.Basis, err error) {
-	if c.Trace&counting.Unsure != 0 || w.census.Special(c.Enrolment) {
+	if c.Trace&counting.Unsure != 0 || w.signerTable.Special(c.Enrolment) {
 		return nil, nil
 	}
 	k := w.chains.get(c.Enrolment)
@@ -99,15 +99,15 @@ func (w *withdrawals) outlinedBasis(c *counting.Claim, anchor lineage.Anchor) (_
 	if len(k.outlines) >= longWalk {
 		w.chains.keep(c.Enrolment, k, len(k.outlines)-had)
 	}
-	if err != nil || len(o.shaken) > mostShaken {
+	if err != nil || len(o.affected) > mostAffected {
 		return nil, err
 	}
-	return counting.Unshared(o.newest, !slices.ContainsFunc(o.shaken, func(s shaken) bool { return !s.left })), nil
+	return counting.Unshared(o.newest, !slices.ContainsFunc(o.affected, func(s affected) bool { return !s.left })), nil
 }
 
 // moveTo makes the chain good for a reader, if need be by forgetting its outlines.
 func (k *chain) moveTo(w *withdrawals, enrolment uint32) error {
-	good := len(k.outlines) > 0 && k.from <= w.Head.Claims // or else this moment cannot tell what lies between
+	good := len(k.outlines) > 0 && k.from <= w.Head.Claims // or else this snapshot cannot tell what lies between
 	if from, to := min(k.to, w.end), max(k.from, w.end); good && from < to {
 		retractions, all, err := w.retractionsBetween(from, to, 16*len(k.outlines))
 		if err != nil {
@@ -127,12 +127,12 @@ func (w *withdrawals) outlineOf(root uint64) (o outline, err error) {
 	if err != nil {
 		return o, err
 	}
-	fate, _, err := w.Of(&r)
-	if fate == counting.Stands && err == nil {
+	status, _, err := w.Of(&r)
+	if status == counting.Stands && err == nil {
 		o.newest, err = w.Index.Tested(&r)
 	}
 	if w.bars.Any() {
-		o.shaken = []shaken{{r.Finding, fate == counting.Stands}}
+		o.affected = []affected{{r.Finding, status == counting.Stands}}
 	}
 	return o, err
 }

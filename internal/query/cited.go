@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/internal/lineage"
 )
 
-// citing is what a dossier knows of the enrolments beneath its unrevoked observations and derivations.
+// citing is what a step cache knows of the enrolments beneath its unrevoked observations and derivations.
 type citing struct {
 	derivers lineage.Set // the signers of the derivations among the first seen claims
 	seen     int
@@ -26,31 +26,31 @@ func Derives(c *counting.Claim) bool { return c.Role == counting.Borrowed || c.T
 
 // Cited counts the unrevoked origins at or beneath a finding's unrevoked observations and derivations.
 // The stage's sum tells that, unless the finding is thinned or a revoked enrolment has derived it.
-func (v *View) Cited(s *Stage, census *counting.Census) (count int, err error) {
+func (v *View) Cited(s *Stage, signerTable *counting.SignerTable) (count int, err error) {
 	thinned := s.Head.Thinned()
-	if !thinned && (!census.HasRevocations() || s.Cited.Size == s.Own.Size && !s.Conclusions) {
-		return v.Count(s.Cited, census)
+	if !thinned && (!signerTable.HasRevocations() || s.Cited.Size == s.Own.Size && !s.Conclusions) {
+		return v.Count(s.Cited, signerTable)
 	}
-	err = v.WithDossier(s, func(d *Dossier, n int) (err error) {
-		if revoked := d.citing.revokedDerivers(d.Claims, census); thinned || len(revoked) > 0 {
+	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
+		if revoked := d.citing.revokedDerivers(d.Claims, signerTable); thinned || len(revoked) > 0 {
 			cited, err := d.citing.beneath(v, d.Claims[:n], revoked)
-			count = census.Count(cited)
+			count = signerTable.Count(cited)
 			return err
 		}
-		count, err = v.Count(s.Cited, census)
+		count, err = v.Count(s.Cited, signerTable)
 		return err
 	})
 	return count, err
 }
 
-func (c *citing) revokedDerivers(claims []counting.Claim, census *counting.Census) (revoked []uint32) {
+func (c *citing) revokedDerivers(claims []counting.Claim, signerTable *counting.SignerTable) (revoked []uint32) {
 	for ; c.seen < len(claims); c.seen++ {
 		if Derives(&claims[c.seen]) {
 			c.derivers.Add(claims[c.seen].Enrolment)
 		}
 	}
 	for enrolment := range c.derivers.All() {
-		if int(enrolment) < census.Len() && census.Revoked(enrolment) { // a reader of a later moment may have added more
+		if int(enrolment) < signerTable.Len() && signerTable.Revoked(enrolment) { // a reader of a later snapshot may have added more
 			revoked = append(revoked, enrolment)
 		}
 	}

@@ -116,7 +116,7 @@ func (v *View) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
 	signer, _ := v.Signers.Signer(c.Enrolment)
 	return Resolved{
 		ID: id, Block: block, Kind: c.Kind, Agent: signer.Origin, Node: signer.Node,
-		At: c.At, Parents: c.Parents, Drop: c.Drop, Revoked: signer.RevokedAt != 0 && signer.RevokedAt <= v.Census.Heeded(),
+		At: c.At, Parents: c.Parents, Drop: c.Drop, Revoked: signer.RevokedAt != 0 && signer.RevokedAt <= v.SignerTable.Applied(),
 	}
 }
 
@@ -154,7 +154,7 @@ func (v *View) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	if err != nil {
 		return Resolved{}, err
 	}
-	r.Source, r.AssertedBy = h.ID, v.Census.Name(row.Signer)
+	r.Source, r.AssertedBy = h.ID, v.SignerTable.Name(row.Signer)
 	r.inherit(inherited, &h.Claim)
 	if h.ID != r.ID {
 		r.SourceBytes = len(h.Record.Payload)
@@ -163,7 +163,7 @@ func (v *View) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 		return Resolved{}, err
 	}
 	if !row.States() {
-		h, err = v.speakerOf(row.Finding)
+		h, err = v.representativeOf(row.Finding)
 		subject, sameAs := h.Pair()
 		r.Subject, r.SameAs, r.Verdict = strings.Clone(subject), strings.Clone(sameAs), strings.Clone(h.Verdict) // or they would keep that block alive
 	}
@@ -171,7 +171,7 @@ func (v *View) resolveHeld(seq uint64, h ledger.Held) (Resolved, error) {
 	if err != nil {
 		return Resolved{}, err
 	}
-	if r.Count, err = v.Count(row.Origins, v.Census); err != nil {
+	if r.Count, err = v.Count(row.Origins, v.SignerTable); err != nil {
 		return Resolved{}, err
 	}
 	return r, v.hide(&r, row.States())
@@ -200,7 +200,7 @@ func (v *View) sourceOf(seq uint64) (source tally.Row, h tally.Inheritance, err 
 	return source, h, err
 }
 
-// pending finds a claim that this moment lacks: in the pool or, since it may just have left that, in a later moment.
+// pending finds a claim that this snapshot lacks: in the pool or, since it may just have left that, in a later snapshot.
 func (v *View) pending(id *claim.ID) (r Resolved, err error) {
 	waiting, err := v.pool.Find(id)
 	if err != nil {

@@ -82,12 +82,12 @@ func (q *ClaimQuery) source(v *View) (list, error) {
 		}
 		return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
 			return v.Index.EachInFinding(finding, from, func(r *tally.Row) bool {
-				return q.Agent != "" && v.Census.Name(r.Signer) != q.Agent || fn(r.Seq)
+				return q.Agent != "" && v.SignerTable.Name(r.Signer) != q.Agent || fn(r.Seq)
 			})
 		}), nil
 	case q.Agent != "":
 		var lists []list
-		for _, enrolment := range v.Census.Enrolments(q.Agent) {
+		for _, enrolment := range v.SignerTable.Enrolments(q.Agent) {
 			lists = append(lists, keyedBySeq(0, func(from uint64, fn func(uint64) bool) error { return v.Index.EachBy(enrolment, from, fn) }))
 		}
 		return concat(lists), nil

@@ -25,12 +25,12 @@ import (
 // piece is one piece of a claim's evidence, by digests of its parts. An absent part's is 0.
 type piece struct {
 	uri, hash    uint64
-	claim, place int32  // in the dossier, and in the claim's list
+	claim, place int32  // in the step cache, and in the claim's list
 	ending       uint32 // the endingOf its URI
 	repeated     bool   // another piece has its URI or its hash
 }
 
-// evidence is what a dossier knows of its claims' evidence. It has a lock of its own, since to read it takes long.
+// evidence is what a step cache knows of its claims' evidence. It has a lock of its own, since to read it takes long.
 type evidence struct {
 	mu      sync.Mutex
 	pieces  []piece // of the first read claims
@@ -51,35 +51,35 @@ type evidence struct {
 // mostPieces bounds the memory that a finding's evidence takes, at about 200 bytes each.
 const mostPieces = 1 << 20
 
-// Weighing is a question about the evidence of a dossier's first claims.
+// Weighing is a question about the evidence of a step cache's first claims.
 type Weighing struct {
 	*evidence
-	v      *View
-	census *counting.Census
-	claims []counting.Claim
-	// fates names the fates of the claims: the reckoning's Settled, the edition of the census and the withdrawals that it heeds.
-	fates [3]uint64
+	v           *View
+	signerTable *counting.SignerTable
+	claims      []counting.Claim
+	// statuses names the statuses of the claims: the evaluation's Settled, the edition of the signer table and the withdrawals that it applies.
+	statuses [3]uint64
 }
 
-// Weighing needs the dossier's lock, and what it returns does not.
-func (d *Dossier) Weighing(v *View, n int, settled uint64, census *counting.Census) *Weighing {
-	return &Weighing{&d.evidence, v, census, d.Claims[:n], [3]uint64{settled, v.Tally.Edition, census.Heeded()}}
+// Weighing needs the step cache's lock, and what it returns does not.
+func (d *StepCache) Weighing(v *View, n int, settled uint64, signerTable *counting.SignerTable) *Weighing {
+	return &Weighing{&d.evidence, v, signerTable, d.Claims[:n], [3]uint64{settled, v.Tally.Edition, signerTable.Applied()}}
 }
 
-// Do calls fn with the evidence to itself, and then counts its memory against a finding's dossier.
+// Do calls fn with the evidence to itself, and then counts its memory against a finding's step cache.
 func (d *Weighing) Do(finding uint64, fn func() error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	err := fn()
 	d.bytes.Store(int64(32*len(d.pieces) + 16*d.digests.Len() + 32*len(d.givers.first) + 128*len(d.shared)))
-	d.v.dossiers.weigh(finding)
+	d.v.stepCaches.weigh(finding)
 	return err
 }
 
-func (d *Weighing) OriginOf(i int32) uint32 { return d.v.Census.Origin(d.claims[i].Enrolment) }
+func (d *Weighing) OriginOf(i int32) uint32 { return d.v.SignerTable.Origin(d.claims[i].Enrolment) }
 
 // gives reports whether a claim can be the first to give a piece. What a revoked enrolment signed takes no credit.
-func (d *Weighing) gives(i int32) bool { return !d.census.Revoked(d.claims[i].Enrolment) }
+func (d *Weighing) gives(i int32) bool { return !d.signerTable.Revoked(d.claims[i].Enrolment) }
 
 var pieceSeed = maphash.MakeSeed()
 

@@ -8,14 +8,14 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Reckon calls fn with the fates of a finding's claims, and what they were worked out from.
-func (s *Survey) Reckon(finding uint64, fn func(*counting.Reckoning, counting.Facts)) error {
+// Evaluate calls fn with the statuses of a finding's claims, and what they were worked out from.
+func (s *Survey) Evaluate(finding uint64, fn func(*counting.Evaluation, counting.Facts)) error {
 	at, err := s.v.Latest(finding)
 	if err != nil || at.Dead {
 		return err
 	}
-	return s.v.WithReckoning(&at, s.v.Census, func(d *Dossier, r *Reckoning) (err error) {
-		fn(r.Reckoning, d.facts(s.v, r, s.v.Census, &err))
+	return s.v.WithEvaluation(&at, s.v.SignerTable, func(d *StepCache, r *Evaluation) (err error) {
+		fn(r.Evaluation, d.facts(s.v, r, s.v.SignerTable, &err))
 		return err
 	})
 }

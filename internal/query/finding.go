@@ -86,14 +86,14 @@ func (t Threshold) Within(s *tally.Sum) bool {
 // Stage is a finding as it was among the claims below a seq.
 type Stage struct {
 	Number, End uint64
-	Head        tally.Head // as of this moment, whatever the end
+	Head        tally.Head // as of this snapshot, whatever the end
 	Dead        bool       // all its claims have been dropped
 	// Step is its last. That of a thinned finding says only that nothing is known.
 	tally.Step
 }
 
 var unknownStep = tally.Step{Sum: tally.Sum{
-	Own: lineage.Origins{Size: math.MaxInt32}, Cited: lineage.Origins{Size: math.MaxInt32}, Last: tally.Moment{At: math.MaxUint64},
+	Own: lineage.Origins{Size: math.MaxInt32}, Cited: lineage.Origins{Size: math.MaxInt32}, Last: tally.Timestamp{At: math.MaxUint64},
 }}
 
 // Latest returns a finding as it stands.
@@ -101,18 +101,18 @@ func (v *View) Latest(finding uint64) (Stage, error) { return v.StageBefore(find
 
 // StageBefore returns a finding as it was among the claims below a seq, which must include its first.
 func (v *View) StageBefore(finding, end uint64) (s Stage, err error) {
-	if c := v.Card; c != nil && c.Finding == finding && c.Whole && end == v.Head.Claims {
+	if c := v.CoveringEntry; c != nil && c.Finding == finding && c.Whole && end == v.Head.Claims {
 		return Stage{finding, end, c.Head, false, c.Step}, nil
 	}
 	h, err := v.Index.Head(finding)
-	if s = (Stage{finding, end, h, v.WasDropped(h.Speaker), unknownStep}); err != nil || s.Dead || h.Thinned() {
+	if s = (Stage{finding, end, h, v.WasDropped(h.Representative), unknownStep}); err != nil || s.Dead || h.Thinned() {
 		return s, err
 	}
 	s.Step, err = v.Index.Step(h.LastStep)
 	for back := 0; err == nil && s.Seq >= end && s.Steps > 1; back++ {
 		previous := s.Previous
 		if back == ReadStep { // a watch that is far behind comes here again and again
-			err = v.WithDossier(&s, func(d *Dossier, n int) error {
+			err = v.WithStepCache(&s, func(d *StepCache, n int) error {
 				previous = d.Claims[max(d.below(end), 1)-1].Seq
 				return nil
 			})
@@ -124,8 +124,8 @@ func (v *View) StageBefore(finding, end uint64) (s Stage, err error) {
 	return s, err
 }
 
-// speakerOf returns a claim that makes a finding's statement.
-func (v *View) speakerOf(finding uint64) (ledger.Held, error) {
+// representativeOf returns a claim that makes a finding's statement.
+func (v *View) representativeOf(finding uint64) (ledger.Held, error) {
 	if !v.WasDropped(finding) {
 		return v.load(finding)
 	}
@@ -133,7 +133,7 @@ func (v *View) speakerOf(finding uint64) (ledger.Held, error) {
 	if err != nil {
 		return ledger.Held{}, err
 	}
-	return v.load(h.Speaker)
+	return v.load(h.Representative)
 }
 
 // Find returns the finding with an id as it stands, or ErrNotFound.
@@ -147,56 +147,56 @@ func (v *View) Find(id *claim.FindingID) (Stage, error) {
 
 // Summed fills in Count and Nodes if the stage's sum tells them. It does where every
 // claim that can stand does, unless it is revoked.
-func (v *View) Summed(f *Finding, s *Stage, census *counting.Census) (ok bool, err error) {
+func (v *View) Summed(f *Finding, s *Stage, signerTable *counting.SignerTable) (ok bool, err error) {
 	if s.Head.Thinned() || s.Irregular || s.Shared && s.Own.Size > 1 {
 		return false, nil
 	}
 	if enrolment, one := s.Own.Only(); one {
-		if !census.Revoked(enrolment) {
+		if !signerTable.Revoked(enrolment) {
 			f.Count, f.Nodes = 1, 1
 		}
 		f.OpenCount = f.Count
-		shaken := s.Conclusions && v.Tally.MayHaveWithdrawn(census, enrolment)
-		return !shaken && !census.Voided(enrolment, s.First.At, s.Last.At), nil
+		affected := s.Conclusions && v.Tally.MayHaveWithdrawn(signerTable, enrolment)
+		return !affected && !signerTable.Voided(enrolment, s.First.At, s.Last.At), nil
 	}
 	members, err := v.Index.Graph.Members(s.Own)
-	f.Count, f.Nodes = census.Count(members), census.Nodes(members)
+	f.Count, f.Nodes = signerTable.Count(members), signerTable.Nodes(members)
 	f.OpenCount = f.Count
 	if s.Conclusions {
 		for enrolment := range members.All() {
-			if v.Tally.MayHaveWithdrawn(census, enrolment) {
+			if v.Tally.MayHaveWithdrawn(signerTable, enrolment) {
 				return false, err
 			}
 		}
 	}
-	return !census.AnyVoided(members, s.First.At, s.Last.At) && !census.AnyMoved(members), err
+	return !signerTable.AnyVoided(members, s.First.At, s.Last.At) && !signerTable.AnyMoved(members), err
 }
 
 // Numbers returns a finding's numbers at a stage. Without span, it may leave FirstAt and LastAt out.
-func (v *View) Numbers(s *Stage, census *counting.Census, span bool) (f Finding, err error) {
+func (v *View) Numbers(s *Stage, signerTable *counting.SignerTable, span bool) (f Finding, err error) {
 	if !s.Head.Thinned() {
 		f.Claims, f.Relays = int(s.Head.Claims), int(s.Head.Relays)
 	}
-	if f.Cited, err = v.Cited(s, census); err != nil {
+	if f.Cited, err = v.Cited(s, signerTable); err != nil {
 		return f, err
 	}
-	summed, err := v.Summed(&f, s, census)
+	summed, err := v.Summed(&f, s, signerTable)
 	if err != nil || summed && (f.Count == 0 || !span) {
 		return f, err
 	}
-	if summed && !census.Revoked(s.First.By) && !census.Revoked(s.Last.By) {
+	if summed && !signerTable.Revoked(s.First.By) && !signerTable.Revoked(s.Last.By) {
 		f.FirstAt, f.LastAt = s.First.At, s.Last.At
 		return f, nil
 	}
-	err = v.WithDossier(s, func(d *Dossier, n int) error {
+	err = v.WithStepCache(s, func(d *StepCache, n int) error {
 		if s.Head.Thinned() {
 			f.Claims, f.Relays = d.members, d.relays
 		}
-		r, err := d.reckon(v, s, n, census, span)
+		r, err := d.evaluate(v, s, n, signerTable, span)
 		if err != nil {
 			return err
 		}
-		f.Take(r.Before(s.End), d, census)
+		f.Take(r.Before(s.End), d, signerTable)
 		if span {
 			f.FirstAt, f.LastAt = r.span()
 		}
@@ -205,25 +205,25 @@ func (v *View) Numbers(s *Stage, census *counting.Census, span bool) (f Finding,
 	return f, err
 }
 
-// Take fills in the numbers that a reckoning of a dossier gives.
-func (f *Finding) Take(n counting.Numbers, d *Dossier, census *counting.Census) {
+// Take fills in the numbers that an evaluation of a step cache gives.
+func (f *Finding) Take(n counting.Numbers, d *StepCache, signerTable *counting.SignerTable) {
 	f.Count, f.Nodes, f.OpenCount = int(n.Count), int(n.Nodes), int(n.Open)
 	f.Methods = int(n.Methods)
 	f.ResolvedAt, f.ResolvedBy = 0, ""
 	if n.Resolve != counting.None {
 		resolve := &d.Claims[n.Resolve]
-		f.ResolvedAt, f.ResolvedBy = resolve.At, census.Name(resolve.Enrolment)
+		f.ResolvedAt, f.ResolvedBy = resolve.At, signerTable.Name(resolve.Enrolment)
 	}
 }
 
 // Describe fills in a finding's statement, with copies, which do not keep the rest of the claim in memory.
 func (v *View) Describe(f *Finding, finding uint64) error {
-	if c := v.Card; c != nil && c.Finding == finding && f.DescribeBy(c) {
+	if c := v.CoveringEntry; c != nil && c.Finding == finding && f.DescribeBy(c) {
 		return nil
 	} else if c := v.entry.Statement(finding); f.DescribeBy(&c) {
 		return nil
 	}
-	first, err := v.speakerOf(finding)
+	first, err := v.representativeOf(finding)
 	if err != nil {
 		return err
 	}
@@ -239,26 +239,26 @@ func (v *View) Describe(f *Finding, finding uint64) error {
 	return err
 }
 
-// DescribeBy fills in a finding's statement, if its card has it.
-func (f *Finding) DescribeBy(c *tally.Card) (ok bool) {
+// DescribeBy fills in a finding's statement, if its covering entry has it.
+func (f *Finding) DescribeBy(c *tally.CoveringEntry) (ok bool) {
 	if c.Verdict != "" {
 		f.ID, f.Subject, f.Verdict = claim.FindingOf(c.Subject, c.Verdict, ""), c.Subject, c.Verdict
 	}
 	return c.Verdict != ""
 }
 
-// Holding makes a list's fn from one that takes findings, and is spared whatever their cards tell.
-func (v *View) Holding(fn func(finding uint64) bool) func(*tally.Card) bool {
-	return func(c *tally.Card) bool {
-		v.Card = c
-		defer func() { v.Card = nil }()
+// Holding makes a list's fn from one that takes findings, and is spared whatever their covering entries tell.
+func (v *View) Holding(fn func(finding uint64) bool) func(*tally.CoveringEntry) bool {
+	return func(c *tally.CoveringEntry) bool {
+		v.CoveringEntry = c
+		defer func() { v.CoveringEntry = nil }()
 		return fn(c.Finding)
 	}
 }
 
 // WholeFinding returns a finding's statement and all its numbers at a stage.
 func (v *View) WholeFinding(s *Stage) (Finding, error) {
-	f, err := v.Numbers(s, v.Census, true)
+	f, err := v.Numbers(s, v.SignerTable, true)
 	if err == nil {
 		err = v.Describe(&f, s.Number)
 	}
@@ -266,7 +266,7 @@ func (v *View) WholeFinding(s *Stage) (Finding, error) {
 		err = v.checkGroundsAt(&f, s)
 	}
 	if err == nil {
-		err = v.JoinAt(&f, s.End, v.Census)
+		err = v.JoinAt(&f, s.End, v.SignerTable)
 	}
 	return f, err
 }
@@ -283,7 +283,7 @@ func (q *Queries) Finding(id claim.FindingID) (Finding, []Witness, error) {
 	return f, witnesses, err
 }
 
-// ReadFinding is Finding, with the version of the same moment. It may leave out the witnesses and the version's
+// ReadFinding is Finding, with the version of the same snapshot. It may leave out the witnesses and the version's
 // ByNode, whose cost grows with the count. If joined, the version is that of its joined numbers.
 func (q *Queries) ReadFinding(id claim.FindingID, withWitnesses, joined bool) (f Finding, witnesses []Witness, version Version, err error) {
 	err = q.Read(context.Background(), func(v *View) error {
@@ -297,7 +297,7 @@ func (q *Queries) ReadFinding(id claim.FindingID, withWitnesses, joined bool) (f
 		if err == nil && joined {
 			version, err = v.Joining().Version(s.Number)
 		} else if err == nil {
-			version, err = v.version(&s, v.Census, withWitnesses)
+			version, err = v.version(&s, v.SignerTable, withWitnesses)
 		}
 		return err
 	})
@@ -306,7 +306,7 @@ func (q *Queries) ReadFinding(id claim.FindingID, withWitnesses, joined bool) (f
 
 // witnessesOf returns each counted origin's standing claim of the lowest id. The caller must not change them.
 func (v *View) witnessesOf(s *Stage) (list []Witness, err error) {
-	err = v.WithReckoning(s, v.Census, func(_ *Dossier, r *Reckoning) (err error) {
+	err = v.WithEvaluation(s, v.SignerTable, func(_ *StepCache, r *Evaluation) (err error) {
 		if r.witnesses == nil || r.witnessed != r.Settled() {
 			r.witnesses, err = v.witnesses(r.Witnesses())
 			r.witnessed = r.Settled()
@@ -325,7 +325,7 @@ func (v *View) witnesses(seqs map[uint32]uint64) (_ []Witness, err error) {
 	}
 	list, inLogOrder := make([]Witness, len(seqs)), make([]placed, len(seqs))
 	for i, origin := range ByName(v, seqs) {
-		list[i].Origin, inLogOrder[i] = v.Census.Name(origin), placed{seqs[origin], i}
+		list[i].Origin, inLogOrder[i] = v.SignerTable.Name(origin), placed{seqs[origin], i}
 	}
 	slices.SortFunc(inLogOrder, func(a, b placed) int { return cmp.Compare(a.seq, b.seq) })
 	for _, p := range inLogOrder {
@@ -337,5 +337,5 @@ func (v *View) witnesses(seqs map[uint32]uint64) (_ []Witness, err error) {
 }
 
 func ByName[V any](v *View, origins map[uint32]V) []uint32 {
-	return slices.SortedFunc(maps.Keys(origins), func(a, b uint32) int { return strings.Compare(v.Census.Name(a), v.Census.Name(b)) })
+	return slices.SortedFunc(maps.Keys(origins), func(a, b uint32) int { return strings.Compare(v.SignerTable.Name(a), v.SignerTable.Name(b)) })
 }

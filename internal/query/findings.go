@@ -60,7 +60,7 @@ func (v *View) findings(q FindingQuery) (findings []Finding, next string, err er
 	return page(v, q.After, q.Limit, v.newestFirst(source), s.pick)
 }
 
-// selection is a FindingQuery at one moment.
+// selection is a FindingQuery at one snapshot.
 type selection struct {
 	*View
 	Wording
@@ -123,7 +123,7 @@ func (s *selection) withSubject(filed string) tally.Falling {
 	tag := tally.TagOf(s.Verdict)
 	wanted := func(other tally.VerdictTag) bool { return !s.HasVerdict || other == tag }
 	return func(from uint64, fn func(uint64) bool) error {
-		return s.Index.EachCard(filed, from, mostSorted+1, wanted, s.Holding(fn))
+		return s.Index.EachCoveringEntry(filed, from, mostSorted+1, wanted, s.Holding(fn))
 	}
 }
 
@@ -176,7 +176,7 @@ func (s *selection) measure(finding uint64) (f Finding, ok bool, err error) {
 	if err != nil || at.Dead || !s.Within(&at.Sum) || at.Last.At < s.since {
 		return f, false, err
 	}
-	f, err = s.Numbers(&at, s.Census, true)
+	f, err = s.Numbers(&at, s.SignerTable, true)
 	return f, err == nil && f.Meets(s.Threshold) && f.LastAt >= s.since, err
 }
 

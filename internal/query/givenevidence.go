@@ -59,12 +59,12 @@ func (e ending) hash() []byte {
 	return nil
 }
 
-// giversOfLike lists the claims that may have given a piece with an ending. It reads none whose pieces its dossier keeps.
+// giversOfLike lists the claims that may have given a piece with an ending. It reads none whose pieces its step cache keeps.
 func (v *View) giversOfLike(s *Stage, like ending) (list, error) {
 	var seqs []uint64
 	sought, digest := pieceOf(claim.Evidence{SHA256: like.hash()}), like.digest()
 	var w *Weighing
-	if err := v.WithDossier(s, func(d *Dossier, n int) error { w = d.Weighing(v, n, 0, v.Census); return nil }); err != nil {
+	if err := v.WithStepCache(s, func(d *StepCache, n int) error { w = d.Weighing(v, n, 0, v.SignerTable); return nil }); err != nil {
 		return nil, err
 	}
 	gather := func(pieces []piece, _ int) bool {

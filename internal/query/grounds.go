@@ -79,12 +79,12 @@ func (v *View) checkGroundsAt(f *Finding, s *Stage) error {
 
 // uncountedDerivations returns the seqs of a finding's unrevoked derivations that do not stand, and the origins that it counts.
 func (v *View) uncountedDerivations(s *Stage) (seqs []uint64, counted lineage.Set, err error) {
-	err = v.WithReckoning(s, v.Census, func(d *Dossier, r *Reckoning) error {
-		for i, fate := range r.AllFates() {
+	err = v.WithEvaluation(s, v.SignerTable, func(d *StepCache, r *Evaluation) error {
+		for i, status := range r.AllStatuses() {
 			c := &d.Claims[i]
-			if fate == counting.Stands {
-				counted.Add(v.Census.Origin(c.Enrolment))
-			} else if Derives(c) && !v.Census.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
+			if status == counting.Stands {
+				counted.Add(v.SignerTable.Origin(c.Enrolment))
+			} else if Derives(c) && !v.SignerTable.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
 				seqs = append(seqs, c.Seq)
 			}
 		}
@@ -97,7 +97,7 @@ func (v *View) uncountedDerivations(s *Stage) (seqs []uint64, counted lineage.Se
 func (v *View) doubt(set lineage.Origins, counted lineage.Set, doubted map[uint32]bool) error {
 	members, err := v.Index.Graph.Members(set)
 	for enrolment := range members.All() {
-		if origin := v.Census.Origin(enrolment); !counted.Has(origin) && !v.Census.Revoked(enrolment) && v.Tally.MayHaveWithdrawn(v.Census, enrolment) {
+		if origin := v.SignerTable.Origin(enrolment); !counted.Has(origin) && !v.SignerTable.Revoked(enrolment) && v.Tally.MayHaveWithdrawn(v.SignerTable, enrolment) {
 			doubted[origin] = true
 		}
 	}
@@ -107,12 +107,12 @@ func (v *View) doubt(set lineage.Origins, counted lineage.Set, doubted map[uint3
 // clear ends the doubt about a root's origin, if the root is not withdrawn.
 func (w *withdrawals) clear(seq uint64, doubted map[uint32]bool) error {
 	root, err := w.Index.Row(seq)
-	if err != nil || !doubted[w.census.Origin(root.Signer)] || w.census.Revoked(root.Signer) {
+	if err != nil || !doubted[w.signerTable.Origin(root.Signer)] || w.signerTable.Revoked(root.Signer) {
 		return err
 	}
-	fate, _, err := w.Of(&root)
-	if fate == counting.Stands {
-		delete(doubted, w.census.Origin(root.Signer))
+	status, _, err := w.Of(&root)
+	if status == counting.Stands {
+		delete(doubted, w.signerTable.Origin(root.Signer))
 	}
 	return err
 }

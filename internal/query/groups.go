@@ -10,22 +10,22 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Joining says which findings are joined among the claims below a seq, under a census. It is good for as long as its View.
+// Joining says which findings are joined among the claims below a seq, under a signer table. It is good for as long as its View.
 type Joining struct {
-	v      *View
-	end    uint64
-	census *counting.Census
-	joints cache.Map[statementIn, *joint]
+	v           *View
+	end         uint64
+	signerTable *counting.SignerTable
+	joints      cache.Map[statementIn, *joint]
 }
 
-// Joining is JoiningAt for the view's own moment.
-func (v *View) Joining() *Joining { return v.JoiningAt(v.Head.Claims, v.Census) }
+// Joining is JoiningAt for the view's own snapshot.
+func (v *View) Joining() *Joining { return v.JoiningAt(v.Head.Claims, v.SignerTable) }
 
-// JoiningAt takes a census that Heeding gave.
-func (v *View) JoiningAt(end uint64, census *counting.Census) *Joining {
+// JoiningAt takes a signer table that AsOf gave.
+func (v *View) JoiningAt(end uint64, signerTable *counting.SignerTable) *Joining {
 	const mostKept = 3 // a watch compares before, after and now
-	j := &Joining{v: v, end: end, census: census}
-	if i := slices.IndexFunc(v.joinings, func(kept *Joining) bool { return kept.end == end && kept.census == census }); i >= 0 {
+	j := &Joining{v: v, end: end, signerTable: signerTable}
+	if i := slices.IndexFunc(v.joinings, func(kept *Joining) bool { return kept.end == end && kept.signerTable == signerTable }); i >= 0 {
 		j = v.joinings[i]
 		v.joinings = slices.Delete(v.joinings, i, i+1)
 	}
@@ -39,7 +39,7 @@ func (v *View) Linked(finding uint64) (bool, error) {
 		return false, nil
 	}
 	h, err := v.Index.Head(finding)
-	if err != nil || v.WasDropped(h.Speaker) {
+	if err != nil || v.WasDropped(h.Representative) {
 		return false, err
 	}
 	topic, err := v.Index.TopicOf(finding, &h)
@@ -65,10 +65,10 @@ func (j *Joining) Holds(link uint64) (holds bool, err error) {
 		return false, err
 	}
 	var f Finding
-	if summed, err := j.v.Summed(&f, &s, j.census); err != nil || summed && f.Nodes > 1 {
+	if summed, err := j.v.Summed(&f, &s, j.signerTable); err != nil || summed && f.Nodes > 1 {
 		return err == nil, err
 	}
-	err = j.v.WithReckoning(&s, j.census, func(_ *Dossier, r *Reckoning) error {
+	err = j.v.WithEvaluation(&s, j.signerTable, func(_ *StepCache, r *Evaluation) error {
 		holds = r.Holds()
 		return nil
 	})
@@ -79,7 +79,7 @@ func (j *Joining) Holds(link uint64) (holds bool, err error) {
 func (j *Joining) backed(link uint64) (bool, error) {
 	s, lives, err := j.stage(link)
 	enrolment, one := s.Own.Only()
-	return lives && (!one || j.census.Curator(enrolment)), err
+	return lives && (!one || j.signerTable.Curator(enrolment)), err
 }
 
 // Connected is some subjects, and the links that connect them. It never changes.
@@ -101,7 +101,7 @@ func (j *Joining) GroupOf(subject string) (*Connected, error) {
 // connected walks the links that pass a test, up to so many subjects. Each test has its own limit, by which its walks are kept.
 func (j *Joining) connected(subject string, most int, passes func(link uint64) (bool, error)) (_ *Connected, err error) {
 	v := j.v
-	key := walkKey{dropped: v.Dropped, edition: v.Tally.Edition, heeded: j.census.Heeded(), most: most, subject: subject}
+	key := walkKey{dropped: v.Dropped, edition: v.Tally.Edition, applied: j.signerTable.Applied(), most: most, subject: subject}
 	if key.settled, err = v.Index.LinksSettled(j.end); err != nil {
 		return nil, err
 	}
@@ -136,9 +136,9 @@ func (j *Joining) connected(subject string, most int, passes func(link uint64) (
 
 // walkKey is all that a walk from a subject depends on.
 type walkKey struct {
-	settled, dropped, edition, heeded uint64
-	most                              int
-	subject                           string
+	settled, dropped, edition, applied uint64
+	most                               int
+	subject                            string
 }
 
 // groups keeps the latest walks, each under all its subjects. No claim but a link's makes one stale.

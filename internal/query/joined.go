@@ -11,7 +11,7 @@ import (
 // Group is the findings that are joined as one bug with one verdict. It never changes.
 type Group struct {
 	Members []claim.FindingID // oldest first
-	// Numbers is one reckoning of all their claims. It has no statement, and counts no messages.
+	// Numbers is one evaluation of all their claims. It has no statement, and counts no messages.
 	Numbers Finding
 }
 
@@ -34,13 +34,13 @@ func (f *Finding) Members() []claim.FindingID {
 // JoinAll is JoinAt for some findings as they stand.
 func (v *View) JoinAll(findings []Finding) (err error) {
 	for i := 0; i < len(findings) && err == nil; i++ {
-		err = v.JoinAt(&findings[i], v.Head.Claims, v.Census)
+		err = v.JoinAt(&findings[i], v.Head.Claims, v.SignerTable)
 	}
 	return err
 }
 
 // JoinAt fills in Group or Holds, in a finding that is described.
-func (v *View) JoinAt(f *Finding, end uint64, census *counting.Census) error {
+func (v *View) JoinAt(f *Finding, end uint64, signerTable *counting.SignerTable) error {
 	if !v.Index.AnyBackedLink() || f.Group != nil {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (v *View) JoinAt(f *Finding, end uint64, census *counting.Census) error {
 	if !found || err != nil {
 		return err
 	}
-	return v.JoiningAt(end, census).join(f, number, true)
+	return v.JoiningAt(end, signerTable).join(f, number, true)
 }
 
 func (j *Joining) join(f *Finding, number uint64, span bool) (err error) {
@@ -61,7 +61,7 @@ func (j *Joining) join(f *Finding, number uint64, span bool) (err error) {
 	}
 	joint, err := j.jointOf(f, number)
 	if joint != nil {
-		f.Group, err = j.reckon(joint, span)
+		f.Group, err = j.evaluate(joint, span)
 	}
 	return err
 }
@@ -76,7 +76,7 @@ func (j *Joining) finding(number uint64, span bool) (f Finding, lives bool, err 
 	if !lives {
 		return f, false, err
 	}
-	f, err = j.v.Numbers(&s, j.census, span)
+	f, err = j.v.Numbers(&s, j.signerTable, span)
 	if err = cmp.Or(err, j.v.Describe(&f, number)); err == nil {
 		err = j.join(&f, number, span)
 	}
@@ -141,12 +141,12 @@ func (j *Joining) Version(number uint64) (sum Version, err error) {
 	if err != nil {
 		return sum, err
 	}
-	sum = Version{Records: j.census.Heeded(), ByNode: map[string]Share{}}
+	sum = Version{Records: j.signerTable.Applied(), ByNode: map[string]Share{}}
 	for _, finding := range sources {
 		s, lives, err := j.stage(finding)
 		if lives {
 			var version Version
-			version, err = j.v.VersionAt(&s, j.census)
+			version, err = j.v.VersionAt(&s, j.signerTable)
 			sum.add(version)
 		}
 		if err != nil {
@@ -168,7 +168,7 @@ func (j *Joining) sourcesOf(number uint64) (findings []uint64, err error) {
 	if err != nil || subjects.TooMany {
 		return []uint64{number}, err
 	}
-	defer j.v.putCardAside()()
+	defer j.v.putCoveringEntryAside()()
 	in, statementErr := j.v.statementOf(&f, number, subjects)
 	parts, err := j.v.partsOf(in)
 	for _, p := range parts {

@@ -46,8 +46,8 @@ func (s *Survey) JoinedBy(link uint64) (findings, links []uint64, err error) {
 	return findings, group.Links, err
 }
 
-// ReckonJoined is Reckon for the members that Joined gave, taken as one finding.
-func (s *Survey) ReckonJoined(members []uint64, fn func(*counting.Reckoning, counting.Facts)) error {
+// EvaluateJoined is Evaluate for the members that Joined gave, taken as one finding.
+func (s *Survey) EvaluateJoined(members []uint64, fn func(*counting.Evaluation, counting.Facts)) error {
 	v, parts := s.v, make([]part, len(members))
 	for i, finding := range members {
 		stage, err := v.Latest(finding)
@@ -56,10 +56,10 @@ func (s *Survey) ReckonJoined(members []uint64, fn func(*counting.Reckoning, cou
 		}
 		parts[i].Stage = &stage
 	}
-	return v.withJointDossier(parts, func(d *Dossier) error {
-		r, err := d.reckon(v, &Stage{End: v.Head.Claims}, d.below(v.Head.Claims), v.Census, true)
+	return v.withJointStepCache(parts, func(d *StepCache) error {
+		r, err := d.evaluate(v, &Stage{End: v.Head.Claims}, d.below(v.Head.Claims), v.SignerTable, true)
 		if err == nil {
-			fn(r.Reckoning, d.facts(v, r, v.Census, &err))
+			fn(r.Evaluation, d.facts(v, r, v.SignerTable, &err))
 		}
 		return err
 	})

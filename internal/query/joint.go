@@ -16,15 +16,15 @@ import (
 // joint is the findings that make one statement of a group's subjects, oldest first. There are at least two.
 type joint struct {
 	parts  []part
-	groups [2]*Group // once they have been reckoned, without FirstAt and LastAt and with them
+	groups [2]*Group // once they have been evaluated, without FirstAt and LastAt and with them
 }
 
 // part is one of those, as it stands in the view.
 type part struct {
 	*Stage
-	id      claim.FindingID
-	subject string
-	born    uint64
+	id        claim.FindingID
+	subject   string
+	sortClock uint64
 }
 
 // statementIn is a verdict, or else a body, and some subjects of which it may be said.
@@ -38,8 +38,8 @@ func (v *View) statementOf(f *Finding, number uint64, subjects *Connected) (stat
 	if !f.Withheld {
 		return statementIn{subjects, f.Verdict, f.Body}, nil
 	}
-	speaker, err := v.speakerOf(number)
-	return statementIn{subjects, "", speaker.Body}, err
+	representative, err := v.representativeOf(number)
+	return statementIn{subjects, "", representative.Body}, err
 }
 
 // partsOf returns the findings that make a statement, by number. The caller must not change them.
@@ -60,11 +60,11 @@ func (v *View) partsOf(in statementIn) ([]part, error) {
 		if err != nil {
 			return nil, err
 		}
-		born, err := v.Index.BornAt(number, &s.Head, tally.Epoch(v.Head.Claims, v.Dropped))
+		sortClock, err := v.Index.SortClockAt(number, &s.Head, tally.Epoch(v.Head.Claims, v.Dropped))
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, part{&s, id, subject, born})
+		parts = append(parts, part{&s, id, subject, sortClock})
 	}
 	slices.SortFunc(parts, byNumber)
 	v.parts.Put(in, parts, mostStatements)
@@ -81,7 +81,7 @@ func (j *Joining) jointOf(f *Finding, number uint64) (*joint, error) {
 	if f.SameAs != "" {
 		return nil, nil
 	}
-	defer j.v.putCardAside()()
+	defer j.v.putCoveringEntryAside()()
 	subjects, err := j.GroupOf(f.Subject)
 	if err != nil || len(subjects.Subjects) == 1 || subjects.TooMany {
 		return nil, err
@@ -94,26 +94,28 @@ func (j *Joining) jointOf(f *Finding, number uint64) (*joint, error) {
 	parts = slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return p.Number >= j.end })
 	for i, epoch := 0, tally.Epoch(j.end, j.v.Dropped); i < len(parts) && err == nil; i++ {
 		if p := &parts[i]; p.Head.Eldest.Since > epoch {
-			p.born, err = j.v.Index.BornAt(p.Number, &p.Head, epoch)
+			p.sortClock, err = j.v.Index.SortClockAt(p.Number, &p.Head, epoch)
 		}
 	}
 	if err != nil || len(parts) < 2 {
 		return nil, err
 	}
-	slices.SortFunc(parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.born, b.born), bytes.Compare(a.id[:], b.id[:])) })
+	slices.SortFunc(parts, func(a, b part) int {
+		return cmp.Or(cmp.Compare(a.sortClock, b.sortClock), bytes.Compare(a.id[:], b.id[:]))
+	})
 	j.joints.Put(in, &joint{parts: parts}, mostStatements)
 	return j.joints[in], nil
 }
 
-// putCardAside has stages read from heads for a while, since a card does not tell a finding's birth.
-func (v *View) putCardAside() (takeBack func()) {
-	card := v.Card
-	v.Card = nil
-	return func() { v.Card = card }
+// putCoveringEntryAside has stages read from heads for a while, since a covering entry does not tell a finding's sort key.
+func (v *View) putCoveringEntryAside() (takeBack func()) {
+	coveringEntry := v.CoveringEntry
+	v.CoveringEntry = nil
+	return func() { v.CoveringEntry = coveringEntry }
 }
 
-// reckon returns what a joint's claims come to, taken as one finding's.
-func (j *Joining) reckon(of *joint, span bool) (*Group, error) {
+// evaluate returns what a joint's claims come to, taken as one finding's.
+func (j *Joining) evaluate(of *joint, span bool) (*Group, error) {
 	if known := of.groups[Bit(span)]; known != nil {
 		return known, nil
 	}
@@ -121,18 +123,18 @@ func (j *Joining) reckon(of *joint, span bool) (*Group, error) {
 	for i, p := range of.parts {
 		g.Members[i] = p.id
 	}
-	err := j.v.withJointDossier(slices.SortedFunc(slices.Values(of.parts), byNumber), func(d *Dossier) error {
+	err := j.v.withJointStepCache(slices.SortedFunc(slices.Values(of.parts), byNumber), func(d *StepCache) error {
 		n := d.below(j.end)
-		r, err := d.reckon(j.v, &Stage{End: j.end}, n, j.census, span)
+		r, err := d.evaluate(j.v, &Stage{End: j.end}, n, j.signerTable, span)
 		if err != nil {
 			return err
 		}
-		g.Numbers.Take(r.Before(j.end), d, j.census)
+		g.Numbers.Take(r.Before(j.end), d, j.signerTable)
 		if span {
 			g.Numbers.FirstAt, g.Numbers.LastAt = r.span()
 		}
-		cited, err := d.citing.beneath(j.v, d.Claims[:n], d.citing.revokedDerivers(d.Claims, j.census))
-		g.Numbers.Cited = j.census.Count(cited)
+		cited, err := d.citing.beneath(j.v, d.Claims[:n], d.citing.revokedDerivers(d.Claims, j.signerTable))
+		g.Numbers.Cited = j.signerTable.Count(cited)
 		return err
 	})
 	if err != nil {
@@ -142,17 +144,17 @@ func (j *Joining) reckon(of *joint, span bool) (*Group, error) {
 	return g, nil
 }
 
-// withJointDossier calls fn with one dossier of the steps of several findings, which are in order of number.
+// withJointStepCache calls fn with one step cache of the steps of several findings, which are in order of number.
 // It is kept among the others, under a hash of those numbers that is above any seq. A reader takes its lock before theirs.
-func (v *View) withJointDossier(parts []part, fn func(*Dossier) error) error {
+func (v *View) withJointStepCache(parts []part, fn func(*StepCache) error) error {
 	numbers, claims := slices.Clone(v.opening), uint64(0)
 	for _, p := range parts {
 		numbers, claims = binary.AppendUvarint(numbers, p.Number), claims+p.Head.Claims-p.Head.Relays
 	}
-	d, key, keep := new(Dossier), xxhash.Sum64(numbers)|1<<63, claims >= leastKeptSteps
+	d, key, keep := new(StepCache), xxhash.Sum64(numbers)|1<<63, claims >= leastKeptSteps
 	if keep {
-		v.dossiers.forgetStale(v.Tip)
-		d = v.dossiers.get(key, v.Dropped+1)
+		v.stepCaches.forgetStale(v.Tip)
+		d = v.stepCaches.get(key, v.Dropped+1)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -162,19 +164,19 @@ func (v *View) withJointDossier(parts []part, fn func(*Dossier) error) error {
 	}
 	if keep {
 		d.size.Store(int64(d.bytes()))
-		v.dossiers.weigh(key)
+		v.stepCaches.weigh(key)
 	}
 	return err
 }
 
-// merge is load for a joint dossier.
-func (d *Dossier) merge(v *View, parts []part) error {
+// merge is load for a joint step cache.
+func (d *StepCache) merge(v *View, parts []part) error {
 	var added []counting.Claim
 	for i, p := range parts {
 		if p.Head.LastStep < d.next {
 			continue
 		}
-		err := v.WithDossier(p.Stage, func(own *Dossier, n int) error {
+		err := v.WithStepCache(p.Stage, func(own *StepCache, n int) error {
 			for _, c := range own.Claims[min(own.below(d.next), n):n] {
 				c.Member = uint8(i)
 				c.Run, c.Report, c.Key = d.runs.adopt(&own.runs, c.Run), d.runs.adopt(&own.runs, c.Report), d.runs.adopt(&own.runs, c.Key)

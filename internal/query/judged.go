@@ -78,8 +78,8 @@ func (v *View) HasJudged(isOrigin func(name string) bool, finding uint64) (judge
 	if err := v.Describe(&f, finding); err != nil {
 		return false, err
 	}
-	listErr := v.Index.EachCard(tally.Filed(f.Subject), math.MaxUint64, mostSorted, nil, v.Holding(func(other uint64) bool {
-		if other != finding && v.Card.BodyTag == 0 {
+	listErr := v.Index.EachCoveringEntry(tally.Filed(f.Subject), math.MaxUint64, mostSorted, nil, v.Holding(func(other uint64) bool {
+		if other != finding && v.CoveringEntry.BodyTag == 0 {
 			judged, err = v.hasStated(isOrigin, other)
 		}
 		return !judged && err == nil
@@ -93,10 +93,10 @@ func (v *View) hasStated(isOrigin func(name string) bool, finding uint64) (found
 		return false, err
 	}
 	if s.Steps == 1 {
-		return isOrigin(v.Census.Name(s.Enrolment)), nil
+		return isOrigin(v.SignerTable.Name(s.Enrolment)), nil
 	}
-	err = v.WithDossier(&s, func(d *Dossier, n int) error {
-		found = slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool { return c.States() && isOrigin(v.Census.Name(c.Enrolment)) })
+	err = v.WithStepCache(&s, func(d *StepCache, n int) error {
+		found = slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool { return c.States() && isOrigin(v.SignerTable.Name(c.Enrolment)) })
 		return nil
 	})
 	return found, err

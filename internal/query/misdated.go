@@ -86,7 +86,7 @@ func (v *View) misdated(origin, self string, span identity.Void) (made, unsure [
 	}
 	err = v.eachVoidable(origin, before.Claims, func(r *tally.Row) error {
 		position, err := v.PositionOf(r.Seq)
-		came, signedHere := v.Arrivals.Of(position), v.Census.Node(r.Signer) == self
+		came, signedHere := v.Arrivals.Of(position), v.SignerTable.Node(r.Signer) == self
 		switch {
 		case span.Covers(r.At) || came.Last < span.Since:
 		case came.Known && came.First <= r.At+dateTolerance && r.At <= came.Last+dateTolerance:
@@ -149,14 +149,14 @@ func (v *View) spansOf(origin string, claims []datedClaim, beside identity.Void)
 // eachVoidable calls fn with each of an origin's claims, from a seq on, that a void could still withdraw.
 func (v *View) eachVoidable(origin string, from uint64, fn func(*tally.Row) error) (err error) {
 	read := 0
-	for _, enrolment := range v.Census.Enrolments(origin) {
-		if v.Census.Revoked(enrolment) {
+	for _, enrolment := range v.SignerTable.Enrolments(origin) {
+		if v.SignerTable.Revoked(enrolment) {
 			continue
 		}
 		listErr := v.Index.EachBy(enrolment, from, func(seq uint64) bool {
 			var r tally.Row
 			r, err = v.Index.Row(seq)
-			if err == nil && r.Role != counting.Bystander && !v.Census.Voided(enrolment, r.At, r.At) {
+			if err == nil && r.Role != counting.Bystander && !v.SignerTable.Voided(enrolment, r.At, r.At) {
 				err = fn(&r)
 			}
 			read++

@@ -11,21 +11,21 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// order puts findings newest first, by the births that they had at an epoch. It is the same on all nodes that hold the same claims.
+// order puts findings newest first, by the sort keys that they had at an epoch. It is the same on all nodes that hold the same claims.
 type order struct {
 	*View
 	epoch uint64
 }
 
-// byBirth calls fn for some findings in order, from a birth on and until it returns false.
+// bySortKey calls fn for some findings in order, from a sort key on and until it returns false.
 // Now and then the finding is pause, so that a page can end before a long search does.
-type byBirth func(from tally.Birth, fn func(b tally.Birth, finding uint64) bool) error
+type bySortKey func(from tally.SortKey, fn func(b tally.SortKey, finding uint64) bool) error
 
 // pause is no finding, but a place in a list at which a page may end.
 const pause = math.MaxUint64
 
 const (
-	// A list of mostSorted findings is sorted at once. A longer one is picked out of all births, unless
+	// A list of mostSorted findings is sorted at once. A longer one is picked out of all sort keys, unless
 	// it proves so sparse that a page passes mostSifted of those, and has at most mostNarrow findings.
 	mostSorted, mostSifted = 1024, 16 << 10
 	// A list with bounds, which need not be read to be sorted, may be so many times as long if it is so many times as sparse.
@@ -35,12 +35,12 @@ const (
 )
 
 // of returns a list's findings in order.
-func (o order) of(l tally.Falling) byBirth {
-	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) error {
+func (o order) of(l tally.Falling) bySortKey {
+	return func(from tally.SortKey, fn func(tally.SortKey, uint64) bool) error {
 		members, all, err := o.membersOf(l, mostSorted, from)
 		if !all && err == nil {
 			passed := 0
-			siftErr := o.sifted(l)(from, func(b tally.Birth, finding uint64) bool {
+			siftErr := o.sifted(l)(from, func(b tally.SortKey, finding uint64) bool {
 				if finding != pause {
 					return fn(b, finding)
 				}
@@ -65,18 +65,18 @@ func (o order) of(l tally.Falling) byBirth {
 
 // reaching is the index's Reaching, for a list that may be put in order.
 func (v *View) reaching(count, cited int) tally.Falling {
-	return v.Index.ReachingWithBounds(count, cited, func(b tally.Birth) { v.bound = b })
+	return v.Index.ReachingWithBounds(count, cited, func(b tally.SortKey) { v.bound = b })
 }
 
 // shortList is all of a list's findings.
 type shortList struct {
 	read []member // these live
-	// Of the rest, only a bound is known for each birth's Clock.
-	unread []tally.Birth
+	// Of the rest, only a bound is known for each sort key's Clock.
+	unread []tally.SortKey
 }
 
-// membersOf returns a list's findings, if it has no more than so many and they are soon read. It leaves unread those that surely come after a birth.
-func (o order) membersOf(l tally.Falling, most int, from tally.Birth) (members shortList, all bool, err error) {
+// membersOf returns a list's findings, if it has no more than so many and they are soon read. It leaves unread those that surely come after a sort key.
+func (o order) membersOf(l tally.Falling, most int, from tally.SortKey) (members shortList, all bool, err error) {
 	began, listed := time.Now(), []member(nil)
 	few := func() bool { return len(listed)+len(members.unread) <= most && len(listed) <= mostNarrow }
 	short := func() bool { return few() && time.Since(began) < mostSortTime }
@@ -85,13 +85,13 @@ func (o order) membersOf(l tally.Falling, most int, from tally.Birth) (members s
 			members.unread = append(members.unread, b)
 			return few() && (len(members.unread)%ReadStep != 0 || short())
 		}
-		listed = append(listed, member{Birth: tally.Birth{Finding: finding}})
-		if o.Card != nil && len(listed) <= mostSorted {
-			listed[len(listed)-1].card = new(*o.Card)
+		listed = append(listed, member{SortKey: tally.SortKey{Finding: finding}})
+		if o.CoveringEntry != nil && len(listed) <= mostSorted {
+			listed[len(listed)-1].coveringEntry = new(*o.CoveringEntry)
 		}
 		return short()
 	})
-	o.Card = nil
+	o.CoveringEntry = nil
 	for i := 0; err == nil && short(); i++ {
 		if i == len(listed) {
 			return members, true, nil
@@ -101,50 +101,50 @@ func (o order) membersOf(l tally.Falling, most int, from tally.Birth) (members s
 	return shortList{}, false, err
 }
 
-// appendIfLiving reads the birth of the ith member.
+// appendIfLiving reads the sort key of the ith member.
 func (o order) appendIfLiving(members []member, m member, i int) ([]member, error) {
-	o.Card = m.card
-	birth, lives, err := o.birthOf(m.Finding)
-	o.Card = nil
+	o.CoveringEntry = m.coveringEntry
+	sortKey, lives, err := o.sortKeyOf(m.Finding)
+	o.CoveringEntry = nil
 	if lives {
-		members = append(members, member{birth, m.card})
+		members = append(members, member{sortKey, m.coveringEntry})
 	}
 	return members, cmp.Or(err, o.Pace(i))
 }
 
-// sortedAsWanted is a byBirth of a short list. It reads births by falling bound, and lists whatever is newer than all that are unread.
-func (o order) sortedAsWanted(l shortList, from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+// sortedAsWanted is a bySortKey of a short list. It reads sort keys by falling bound, and lists whatever is newer than all that are unread.
+func (o order) sortedAsWanted(l shortList, from tally.SortKey, fn func(tally.SortKey, uint64) bool) (err error) {
 	const firstRound = 128
-	slices.SortFunc(l.unread, func(a, b tally.Birth) int { return cmp.Compare(b.Clock, a.Clock) })
+	slices.SortFunc(l.unread, func(a, b tally.SortKey) int { return cmp.Compare(b.Clock, a.Clock) })
 	more := true
 	for round := firstRound; more && err == nil && len(l.read)+len(l.unread) > 0; round *= 2 {
 		for i := 0; i < round && len(l.unread) > 0; i++ {
-			if l.read, err = o.appendIfLiving(l.read, member{Birth: l.unread[0]}, i); err != nil {
+			if l.read, err = o.appendIfLiving(l.read, member{SortKey: l.unread[0]}, i); err != nil {
 				return err
 			}
 			l.unread = l.unread[1:]
 		}
 		slices.SortFunc(l.read, member.compare)
 		sure := sort.Search(len(l.read), func(i int) bool { return len(l.unread) > 0 && l.read[i].Clock <= l.unread[0].Clock })
-		err = o.sorted(l.read[:sure], from, func(b tally.Birth, finding uint64) bool { more = fn(b, finding); return more })
+		err = o.sorted(l.read[:sure], from, func(b tally.SortKey, finding uint64) bool { more = fn(b, finding); return more })
 		l.read = l.read[sure:]
 	}
 	return err
 }
 
-// member is a finding of a short list, with its card if the list gave one.
+// member is a finding of a short list, with its covering entry if the list gave one.
 type member struct {
-	tally.Birth
-	card *tally.Card
+	tally.SortKey
+	coveringEntry *tally.CoveringEntry
 }
 
-func (a member) compare(b member) int { return a.Compare(b.Birth) }
+func (a member) compare(b member) int { return a.Compare(b.SortKey) }
 
-// sorted is a byBirth of members that are in order. It reads ids, which take the longest, only as far as they are wanted.
-func (o order) sorted(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+// sorted is a bySortKey of members that are in order. It reads ids, which take the longest, only as far as they are wanted.
+func (o order) sorted(members []member, from tally.SortKey, fn func(tally.SortKey, uint64) bool) (err error) {
 	members = slices.DeleteFunc(members, func(m member) bool { return m.Clock > from.Clock })
 	more := true
-	give := func(b tally.Birth, finding uint64) bool { more = fn(b, finding); return more }
+	give := func(b tally.SortKey, finding uint64) bool { more = fn(b, finding); return more }
 	for len(members) > 0 && more && err == nil {
 		n := sort.Search(len(members), func(i int) bool { return members[i].Clock < members[0].Clock })
 		if members[0].Clock < from.Clock {
@@ -156,24 +156,24 @@ func (o order) sorted(members []member, from tally.Birth, fn func(tally.Birth, u
 	return err
 }
 
-// tied is sorted for members that were all born at the clock of from. Many are picked out of the births of that clock.
-func (o order) tied(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) error {
+// tied is sorted for members whose sort keys all have the clock of from. Many are picked out of all sort keys with that clock.
+func (o order) tied(members []member, from tally.SortKey, fn func(tally.SortKey, uint64) bool) error {
 	const mostTied = 128
 	if len(members) > mostTied {
 		findings := make([]uint64, len(members))
 		for i := range members {
 			findings[i] = members[i].Finding
 		}
-		return o.sifted(FallingOf(findings))(from, func(b tally.Birth, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
+		return o.sifted(FallingOf(findings))(from, func(b tally.SortKey, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
 	}
 	return o.byID(members, from, fn)
 }
 
 // byID is sorted for members of one clock. It reads their ids, unless there is just one and it surely comes after from.
-func (o order) byID(members []member, from tally.Birth, fn func(tally.Birth, uint64) bool) error {
-	defer func() { o.Card = nil }()
+func (o order) byID(members []member, from tally.SortKey, fn func(tally.SortKey, uint64) bool) error {
+	defer func() { o.CoveringEntry = nil }()
 	if m := members[0]; len(members) == 1 && m.Start != 0 && m.Rough().Compare(from) >= 0 {
-		o.Card = m.card
+		o.CoveringEntry = m.coveringEntry
 		fn(m.Rough(), m.Finding)
 		return nil
 	}
@@ -184,46 +184,46 @@ func (o order) byID(members []member, from tally.Birth, fn func(tally.Birth, uin
 	}
 	slices.SortFunc(members, member.compare)
 	for _, m := range members {
-		o.Card = m.card
-		if m.Compare(from) >= 0 && !fn(m.Birth, m.Finding) {
+		o.CoveringEntry = m.coveringEntry
+		if m.Compare(from) >= 0 && !fn(m.SortKey, m.Finding) {
 			break
 		}
 	}
 	return nil
 }
 
-// birthOf returns a finding's birth, whose Start is rough, or left 0.
-func (o order) birthOf(finding uint64) (b tally.Birth, lives bool, err error) {
-	if c := o.Card; c != nil && c.Whole && c.Head.LastStep == finding {
-		return tally.Birth{Clock: c.Step.Clock, Finding: finding}, true, nil
+// sortKeyOf returns a finding's sort key, whose Start is rough, or left 0.
+func (o order) sortKeyOf(finding uint64) (b tally.SortKey, lives bool, err error) {
+	if c := o.CoveringEntry; c != nil && c.Whole && c.Head.LastStep == finding {
+		return tally.SortKey{Clock: c.Step.Clock, Finding: finding}, true, nil
 	}
 	h, err := o.Index.Head(finding)
-	if err != nil || o.WasDropped(h.Speaker) {
+	if err != nil || o.WasDropped(h.Representative) {
 		return b, false, err
 	}
-	clock, err := o.Index.BornAt(finding, &h, o.epoch)
-	return tally.Birth{Clock: clock, Start: h.Start, Finding: finding}, true, err
+	clock, err := o.Index.SortClockAt(finding, &h, o.epoch)
+	return tally.SortKey{Clock: clock, Start: h.Start, Finding: finding}, true, err
 }
 
 func (o order) identify(m *member) error {
 	var f Finding
-	o.Card = m.card
+	o.CoveringEntry = m.coveringEntry
 	err := o.Describe(&f, m.Finding)
 	m.Start = tally.StartOf(&f.ID)
 	return err
 }
 
-// betweenPauses is how many births a sifting passes between pauses, if it need read no more of its list.
+// betweenPauses is how many sort keys a sifting passes between pauses, if it need read no more of its list.
 const betweenPauses = 1024
 
-// sifted returns a list's findings in order, by going over all births.
-func (o order) sifted(l tally.Falling) byBirth {
-	return func(from tally.Birth, fn func(tally.Birth, uint64) bool) (err error) {
+// sifted returns a list's findings in order, by going over all sort keys.
+func (o order) sifted(l tally.Falling) bySortKey {
+	return func(from tally.SortKey, fn func(tally.SortKey, uint64) bool) (err error) {
 		in, passed := membership{list: l, zones: map[uint64]*zone{}}, 0
-		var place tally.Birth // a rough one, at which
-		var alike []member    // these are listed
+		var place tally.SortKey // a rough one, at which
+		var alike []member      // these are listed
 		more, pauseDue := true, false
-		give := func(b tally.Birth, finding uint64) bool {
+		give := func(b tally.SortKey, finding uint64) bool {
 			more = fn(b, finding)
 			return more
 		}
@@ -233,7 +233,7 @@ func (o order) sifted(l tally.Falling) byBirth {
 			}
 			alike = alike[:0]
 		}
-		scanErr := o.Index.EachBirth(from, func(rough tally.Birth, finding uint64) bool {
+		scanErr := o.Index.EachSortKey(from, func(rough tally.SortKey, finding uint64) bool {
 			if rough != place {
 				flush()
 				if !more || err != nil || pauseDue && !give(rough, pause) {
@@ -243,9 +243,9 @@ func (o order) sifted(l tally.Falling) byBirth {
 			}
 			var listed, read bool
 			if listed, read, err = in.has(finding); listed && err == nil {
-				var now tally.Birth
-				if now, listed, err = o.birthOf(finding); listed && now.Clock == rough.Clock {
-					alike = append(alike, member{Birth: tally.Birth{Clock: rough.Clock, Start: rough.Start, Finding: finding}})
+				var now tally.SortKey
+				if now, listed, err = o.sortKeyOf(finding); listed && now.Clock == rough.Clock {
+					alike = append(alike, member{SortKey: tally.SortKey{Clock: rough.Clock, Start: rough.Start, Finding: finding}})
 				}
 			}
 			passed++
@@ -257,7 +257,7 @@ func (o order) sifted(l tally.Falling) byBirth {
 	}
 }
 
-// membership tells which findings a list has. Births come roughly in the order of seqs, so it reads the list a zone at a time.
+// membership tells which findings a list has. Sort keys come roughly in the order of seqs, so it reads the list a zone at a time.
 type membership struct {
 	list  tally.Falling
 	zones map[uint64]*zone
@@ -288,7 +288,7 @@ func (m *membership) has(finding uint64) (listed, read bool, err error) {
 type orderKey struct {
 	Kind  byte // ofOrder, with which no other list's key starts
 	Epoch uint64
-	tally.Birth
+	tally.SortKey
 }
 
 const ofOrder = 0xff
@@ -318,7 +318,7 @@ func (v *View) newestFirst(l tally.Falling) list {
 			return ErrBadCursor
 		}
 		var key []byte
-		return order{v, at.Epoch}.of(l)(at.Birth, func(b tally.Birth, finding uint64) bool {
+		return order{v, at.Epoch}.of(l)(at.SortKey, func(b tally.SortKey, finding uint64) bool {
 			key = appendKey(key[:0], orderKey{ofOrder, at.Epoch, b})
 			return fn(key, finding)
 		})
@@ -334,13 +334,13 @@ func (s *selection) bySubject(from []byte, fn func([]byte, uint64) bool) error {
 	var key []byte
 	var last tally.SubjectEntry // the first of the subject in hand
 	several, more := false, true
-	give := func(b tally.Birth, finding uint64) bool {
+	give := func(b tally.SortKey, finding uint64) bool {
 		key = append(appendKey(key[:0], orderKey{ofOrder, at.Epoch, b}), last.Filed()...)
 		more = fn(key, finding)
 		return more
 	}
 	// A subject's findings are listed once it is known that there are several, or that there is only one.
-	listAll := func(from tally.Birth) {
+	listAll := func(from tally.SortKey) {
 		several, err = true, order{s.View, at.Epoch}.of(s.withSubject(last.Filed()))(from, give)
 	}
 	listLone := func() {
@@ -356,7 +356,7 @@ func (s *selection) bySubject(from []byte, fn func([]byte, uint64) bool) error {
 			if !more {
 				return false
 			} else if last, several = e.Clone(), false; last.Filed() == string(first) {
-				listAll(at.Birth)
+				listAll(at.SortKey)
 			}
 		} else if !several {
 			listAll(tally.Newest)

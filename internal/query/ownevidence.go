@@ -10,7 +10,7 @@ import (
 type givers struct {
 	first   map[likeness]int32
 	pieces  int
-	records [2]uint64 // the edition of the census, and the withdrawals that it heeds
+	records [2]uint64 // the edition of the signer table, and the withdrawals that it applies
 }
 
 func (g *givers) firstWith(l likeness) int32 {
@@ -21,14 +21,14 @@ func (g *givers) firstWith(l likeness) int32 {
 }
 
 // OwnEvidence counts the origins that have, in a claim that counts, a piece which no other origin gave before.
-// Which claims count must follow from their fates.
+// Which claims count must follow from their statuses.
 func (d *Weighing) OwnEvidence(counts func(i int) bool) (int, error) {
-	if d.ownAsked != d.fates {
+	if d.ownAsked != d.statuses {
 		own, err := d.countOwnEvidence(counts)
 		if err != nil {
 			return 0, err
 		}
-		d.own, d.ownAsked = own, d.fates
+		d.own, d.ownAsked = own, d.statuses
 	}
 	return d.own, nil
 }
@@ -43,7 +43,7 @@ func (d *Weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 	order := d.v.Order(&err)
 	earlier := func(i, j int32) bool { return order(&d.claims[i], &d.claims[j]) < 0 }
 	g := d.givers
-	if records := [2]uint64(d.fates[1:]); g.first == nil || g.pieces > len(pieces) || g.records != records {
+	if records := [2]uint64(d.statuses[1:]); g.first == nil || g.pieces > len(pieces) || g.records != records {
 		g = givers{first: map[likeness]int32{}, records: records}
 	}
 	enter := func(p piece) {
@@ -92,25 +92,25 @@ func (d *Weighing) isOwn(p *piece, firstWith func(likeness) int32, order countin
 }
 
 // OwnEvidenceAt is ownEvidence for a finding at a stage.
-func (v *View) OwnEvidenceAt(s *Stage, census *counting.Census) (own int, err error) {
+func (v *View) OwnEvidenceAt(s *Stage, signerTable *counting.SignerTable) (own int, err error) {
 	var f Finding
-	if summed, err := v.Summed(&f, s, census); err != nil || summed && f.Count == 0 {
+	if summed, err := v.Summed(&f, s, signerTable); err != nil || summed && f.Count == 0 {
 		return 0, err
 	} else if summed && s.Steps == 1 { // most findings
 		h, err := v.load(s.Seq)
 		return min(len(h.Evidence), 1), err
 	}
 	var w *Weighing
-	var fates []counting.Fate
-	err = v.WithReckoning(s, census, func(d *Dossier, r *Reckoning) error {
-		w, fates = d.Weighing(v, r.Len(), r.Settled(), census), r.AllFates()
+	var statuses []counting.Status
+	err = v.WithEvaluation(s, signerTable, func(d *StepCache, r *Evaluation) error {
+		w, statuses = d.Weighing(v, r.Len(), r.Settled(), signerTable), r.AllStatuses()
 		return nil
 	})
 	if err != nil {
 		return 0, err
 	}
 	err = w.Do(s.Number, func() (err error) {
-		own, err = w.OwnEvidence(func(i int) bool { return fates[i] == counting.Stands })
+		own, err = w.OwnEvidence(func(i int) bool { return statuses[i] == counting.Stands })
 		return err
 	})
 	return own, err

@@ -27,9 +27,9 @@ type Fall struct {
 // identity.View.IfVoided and its like return. It lists up to limit findings, and tells progress about what share of its work is done.
 func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int, progress func(float64)) (Preview, error) {
 	return Answer(ctx, q, func(v *View) (p Preview, err error) {
-		after := v.Tally.CensusOf(records)
+		after := v.Tally.SignerTableOf(records)
 		var touched []uint64
-		if touched, p.Claims, err = v.touchedBy(new(after.Heeding(v.Census.Heeded())), &after); err != nil {
+		if touched, p.Claims, err = v.touchedBy(new(after.AsOf(v.SignerTable.Applied())), &after); err != nil {
 			return p, err
 		}
 		falling, countsAfter := map[int][]uint64{}, map[uint64]int{}
@@ -41,7 +41,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int,
 			if err = cmp.Or(err, v.Pace(i)); err != nil {
 				return p, err
 			}
-			is, errIs := v.Numbers(&s, v.Census, false)
+			is, errIs := v.Numbers(&s, v.SignerTable, false)
 			would, errWould := v.Numbers(&s, &after, false)
 			if err = cmp.Or(errIs, errWould); err != nil {
 				return p, err
@@ -62,7 +62,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int,
 func (v *View) firstFalls(falling map[int][]uint64, countsAfter map[uint64]int, limit int) (falls []Fall, err error) {
 	inOrder, bytes, more := order{v, tally.Epoch(v.Head.Claims, v.Dropped)}, 0, true
 	for _, count := range slices.Backward(slices.Sorted(maps.Keys(falling))) {
-		listErr := inOrder.of(FallingOf(falling[count]))(tally.Newest, func(_ tally.Birth, finding uint64) bool {
+		listErr := inOrder.of(FallingOf(falling[count]))(tally.Newest, func(_ tally.SortKey, finding uint64) bool {
 			if finding == pause {
 				err = v.Ctx.Err()
 				return err == nil

@@ -46,7 +46,7 @@ func (v *View) timesIn(finding uint64, side *pool.Side) (times []uint64, err err
 	if err != nil {
 		return nil, err
 	}
-	err = v.WithDossier(&s, func(d *Dossier, n int) (err error) {
+	err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
 		for i := 0; i < n && err == nil; i++ {
 			times = v.appendTime(times, &d.Claims[i], side, &err)
 		}
@@ -59,7 +59,7 @@ func (v *View) timesAnywhere(side *pool.Side) (times []uint64, err error) {
 	from := claim.MakeID(side.From, [sha256.Size]byte{})
 	scanErr := v.Scan(from[:], nil, func(_ []byte, seq uint64) bool {
 		var r tally.Row
-		if r, err = v.Index.Row(seq); err != nil || !r.States() || v.Census.Name(r.Signer) != side.Origin {
+		if r, err = v.Index.Row(seq); err != nil || !r.States() || v.SignerTable.Name(r.Signer) != side.Origin {
 			return err == nil
 		}
 		var s tally.Step
@@ -73,7 +73,7 @@ func (v *View) timesAnywhere(side *pool.Side) (times []uint64, err error) {
 // appendTime appends a claim's, if it is one of a side's statements. It leaves any error in *err.
 func (v *View) appendTime(times []uint64, c *counting.Claim, side *pool.Side, err *error) []uint64 {
 	time := c.Clock
-	if time < side.From || !c.States() || v.Census.Name(c.Enrolment) != side.Origin {
+	if time < side.From || !c.States() || v.SignerTable.Name(c.Enrolment) != side.Origin {
 		return times
 	}
 	if side.OwnTimes && time > c.At && !c.Observes() {
@@ -92,7 +92,7 @@ func (q *Queries) PendingTimes(side pool.Side) []uint64 { return q.pool.Times(si
 // repeat: one that is voided or retracted, and has that as its key, its run or its report.
 func (q *Queries) Withdrawn(origin string, id claim.FindingID, key claim.Digest) (held ledger.Held, found bool, err error) {
 	err = q.Source.Read(func(p tally.Pinned) error {
-		if !p.State.HasRetracted(origin) && !p.State.Census.HasVoidsOf(origin) {
+		if !p.State.HasRetracted(origin) && !p.State.SignerTable.HasVoidsOf(origin) {
 			return nil
 		}
 		w := q.ViewOf(context.Background(), p).Withdrawals()
@@ -143,9 +143,9 @@ func (q *Queries) ResolveParent(origin string, id claim.FindingID, at uint64, bo
 		if err != nil {
 			return parent, err
 		}
-		err = v.WithDossier(&s, func(d *Dossier, n int) (err error) {
+		err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
 			for _, c := range d.Claims[:n] {
-				if c.Role != counting.Resolution || c.At != at || v.Census.Name(c.Enrolment) != origin {
+				if c.Role != counting.Resolution || c.At != at || v.SignerTable.Name(c.Enrolment) != origin {
 					continue
 				}
 				if h, err := v.Load(c.Seq); err != nil {
@@ -170,16 +170,16 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 			return err
 		}
 		s, err := v.Latest(finding)
-		if err != nil || clock < s.First.At || clock > s.Last.At || s.Own.Size == 1 && v.Census.Name(s.First.By) == origin {
+		if err != nil || clock < s.First.At || clock > s.Last.At || s.Own.Size == 1 && v.SignerTable.Name(s.First.By) == origin {
 			return err
 		}
 		if used, err := v.Index.MayHaveRun(finding, &s.Head, &s.Step, run); !used || err != nil {
 			return err
 		}
-		return v.WithDossier(&s, func(d *Dossier, n int) error {
+		return v.WithStepCache(&s, func(d *StepCache, n int) error {
 			number, known := d.runs.numbers[claim.DigestOf(run)]
 			tied = known && slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool {
-				return c.Clock == clock && (c.Run == number || c.Report == number) && v.Census.Name(c.Enrolment) != origin
+				return c.Clock == clock && (c.Run == number || c.Report == number) && v.SignerTable.Name(c.Enrolment) != origin
 			})
 			return nil
 		})
@@ -198,16 +198,16 @@ func (q *Queries) ShareReport(id claim.ID, report claim.Digest) (shared bool, er
 		if err != nil {
 			return err
 		}
-		return v.withFateOf(&s, row.Seq, func(v *View, d *Dossier, r *Reckoning, i int) (err error) {
+		return v.withStatusOf(&s, row.Seq, func(v *View, d *StepCache, r *Evaluation, i int) (err error) {
 			var named, reported lineage.Set
 			order := v.Order(&err)
 			for j := range r.Len() {
 				switch c := &d.Claims[j]; {
-				case !c.Observes() || c.Run == 0 || !r.Fate(j).Live() || order(c, &d.Claims[i]) >= 0:
+				case !c.Observes() || c.Run == 0 || !r.Status(j).Live() || order(c, &d.Claims[i]) >= 0:
 				case c.Run == d.Claims[i].Run:
-					named.Add(v.Census.Origin(c.Enrolment))
+					named.Add(v.SignerTable.Origin(c.Enrolment))
 				case c.Run == d.runs.numbers[report]:
-					reported.Add(v.Census.Origin(c.Enrolment))
+					reported.Add(v.SignerTable.Origin(c.Enrolment))
 				}
 			}
 			shared = named.Len() > 0 && !slices.ContainsFunc(slices.Collect(named.All()), func(origin uint32) bool { return !reported.Has(origin) })
@@ -263,7 +263,7 @@ func (q *Queries) Statement(id claim.FindingID) (text claim.Claim, err error) {
 		if !found || err != nil {
 			return cmp.Or(err, ErrNotFound)
 		}
-		first, err := v.speakerOf(finding)
+		first, err := v.representativeOf(finding)
 		text = first.Claim
 		return err
 	})

@@ -1,5 +1,5 @@
 // Package query answers questions about a store. Each is answered from one
-// unchanging moment of it, and none holds up the writer.
+// unchanging snapshot of it, and none holds up the writer.
 // Packages explain and watch are built on its View.
 package query
 
@@ -30,13 +30,13 @@ var (
 
 // Source is the store, as queries see it.
 type Source interface {
-	// Read calls fn with the newest moment. An error that shows damage takes the store out of service.
+	// Read calls fn with the newest snapshot. An error that shows damage takes the store out of service.
 	Read(fn func(tally.Pinned) error) error
-	// Pin returns the newest moment, which can be read until unpin is called.
+	// Pin returns the newest snapshot, which can be read until unpin is called.
 	Pin() (p tally.Pinned, unpin func())
 	// Unwritable returns why the store cannot write, or nil.
 	Unwritable() error
-	// Parts returns what is read beside a moment. A block leaves the pool only after a moment that holds it is published.
+	// Parts returns what is read beside a snapshot. A block leaves the pool only after a snapshot that holds it is published.
 	Parts() (*pool.Pool, tally.Signers, *tally.Meter, *arrivals.Timeline)
 }
 
@@ -52,7 +52,7 @@ type Queries struct {
 	opening []byte // differs each time that a store is opened
 
 	// What readers work out for each other. The writer knows nothing of these.
-	dossiers    dossiers
+	stepCaches  stepCaches
 	chains      chains
 	withholding withholding
 	touched     touched
@@ -66,27 +66,27 @@ func New(source Source) *Queries {
 	return &Queries{Arrivals: timeline, Source: source, pool: waiting, Signers: signers, meter: meter, opening: binary.BigEndian.AppendUint64(nil, rand.Uint64())}
 }
 
-// View reads one moment for one request.
+// View reads one snapshot for one request.
 type View struct {
 	ledger.Reader
 	*Queries
-	Ctx    context.Context
-	Index  tally.Index
-	Tally  *tally.State
-	Census *counting.Census            // the state's
-	past   map[uint64]*counting.Census // the same, as it was after so many withdrawals
-	Stale  <-chan struct{}
+	Ctx         context.Context
+	Index       tally.Index
+	Tally       *tally.State
+	SignerTable *counting.SignerTable            // the state's
+	past        map[uint64]*counting.SignerTable // the same, as it was after so many withdrawals
+	Stale       <-chan struct{}
 
-	loaded    ledger.Held // the last that load read
-	loadedSeq uint64
-	Card      *tally.Card            // of the finding in hand, if its list came with cards
-	entry     tally.SubjectEntry     // likewise
-	bound     tally.Birth            // of the last finding whose list came with one for its birth
-	judged    map[claim.ID]judgement // beforehand
-	ahead     retractionsAhead
-	Followed  Stage // the last that a watch came to
-	// private is the last dossier that was not worth keeping for others.
-	private   *Dossier
+	loaded        ledger.Held // the last that load read
+	loadedSeq     uint64
+	CoveringEntry *tally.CoveringEntry   // of the finding in hand, if its list came with covering entries
+	entry         tally.SubjectEntry     // likewise
+	bound         tally.SortKey          // of the last finding whose list came with one for its sort key
+	judged        map[claim.ID]judgement // beforehand
+	ahead         retractionsAhead
+	Followed      Stage // the last that a watch came to
+	// private is the last step cache that was not worth keeping for others.
+	private   *StepCache
 	privateOf uint64
 
 	joinings []*Joining // the last few that were asked for
@@ -94,7 +94,7 @@ type View struct {
 }
 
 func (q *Queries) ViewOf(ctx context.Context, p tally.Pinned) *View {
-	return &View{Reader: p.Ledger.Reader(), Queries: q, Ctx: ctx, Index: tally.Read(p), Tally: p.State, Census: &p.State.Census, Stale: p.Stale}
+	return &View{Reader: p.Ledger.Reader(), Queries: q, Ctx: ctx, Index: tally.Read(p), Tally: p.State, SignerTable: &p.State.SignerTable, Stale: p.Stale}
 }
 
 func (q *Queries) Read(ctx context.Context, fn func(*View) error) error {
@@ -119,17 +119,17 @@ func (v *View) Pace(i int) error {
 }
 
 // Count returns the distinct, unrevoked origins in a set.
-func (v *View) Count(set lineage.Origins, census *counting.Census) (int, error) {
-	if census.Plain() {
+func (v *View) Count(set lineage.Origins, signerTable *counting.SignerTable) (int, error) {
+	if signerTable.Plain() {
 		return int(set.Size), nil
 	}
-	if enrolment, ok := set.Only(); ok && census.Revoked(enrolment) {
+	if enrolment, ok := set.Only(); ok && signerTable.Revoked(enrolment) {
 		return 0, nil
 	} else if ok {
 		return 1, nil
 	}
 	members, err := v.Index.Graph.Members(set)
-	return census.Count(members), err
+	return signerTable.Count(members), err
 }
 
 // load is Load, but reads a claim that is asked for twice running only once.

@@ -30,7 +30,7 @@ type rankKey struct {
 	Claims, Dropped, Withdrawals, Stamp uint64
 	// All is listed that has a higher count, or this one and an earlier place.
 	Count int64
-	From  tally.Birth
+	From  tally.SortKey
 	// A survey of the counts down to Low has come to the finding Surveyed, and Top is the highest that it has
 	// met. Once it is over, Surveyed is pause for as long as Count is listed from all of its band.
 	Surveyed uint64
@@ -67,17 +67,17 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 
 func (r *ranking) start(from []byte) error {
 	if len(from) == 0 {
-		r.records, _ = r.RecordsMark(r.Census.Heeded())
+		r.records, _ = r.RecordsMark(r.SignerTable.Applied())
 		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp, Unranked: r.Head.Claims}
-		r.goTo(r.Census.Len())
+		r.goTo(r.SignerTable.Len())
 		return nil
 	}
 	size, err := binary.Decode(from, binary.BigEndian, &r.at)
-	records, heeded := r.RecordsMark(r.at.Withdrawals)
-	if err != nil || size != len(from) || !heeded || records.Stamp != r.at.Stamp || r.at.Claims > r.Head.Claims || r.at.Top > r.at.Count {
+	records, applied := r.RecordsMark(r.at.Withdrawals)
+	if err != nil || size != len(from) || !applied || records.Stamp != r.at.Stamp || r.at.Claims > r.Head.Claims || r.at.Top > r.at.Count {
 		return ErrBadCursor
 	}
-	r.records, r.at.Count = records, min(r.at.Count, int64(r.Census.Len()))
+	r.records, r.at.Count = records, min(r.at.Count, int64(r.SignerTable.Len()))
 	return nil
 }
 
@@ -103,7 +103,7 @@ func (r *ranking) rankLinked() (err error) {
 
 // goTo passes over the counts above one.
 func (r *ranking) goTo(count int) {
-	if int64(count) != r.at.Count || r.at.From == (tally.Birth{}) {
+	if int64(count) != r.at.Count || r.at.From == (tally.SortKey{}) {
 		r.at.From = tally.Newest
 	}
 	r.at.Count, r.at.Surveyed, r.at.Top = int64(count), unsurveyed, noMatch
@@ -193,8 +193,8 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uin
 }
 
 // listCount lists those of some findings that have the present count, and moves on past it.
-func (r *ranking) listCount(findings byBirth) error {
-	err := findings(r.at.From, func(b tally.Birth, finding uint64) bool {
+func (r *ranking) listCount(findings bySortKey) error {
+	err := findings(r.at.From, func(b tally.SortKey, finding uint64) bool {
 		r.at.From = b
 		return r.offer(finding)
 	})
@@ -225,7 +225,7 @@ func (r *ranking) rank(finding uint64) (count int, err error) {
 }
 
 func (r *ranking) rankOf(f *Finding, finding uint64) (int, error) {
-	if r.at.Claims == r.Head.Claims && r.at.Dropped == r.Dropped && r.records.Withdrawals == r.Census.Heeded() {
+	if r.at.Claims == r.Head.Claims && r.at.Dropped == r.Dropped && r.records.Withdrawals == r.SignerTable.Applied() {
 		return r.CountOf(f), nil
 	}
 	return r.countAtFirstPage(finding)
@@ -256,10 +256,10 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 		return 0, err
 	}
 	if r.Joined {
-		then, _, err := r.JoiningAt(r.at.Claims, r.Heeding(r.records)).Finding(finding)
+		then, _, err := r.JoiningAt(r.at.Claims, r.AsOf(r.records)).Finding(finding)
 		return r.CountOf(&then), err
 	}
-	then, err := r.Numbers(&s, r.Heeding(r.records), false)
+	then, err := r.Numbers(&s, r.AsOf(r.records), false)
 	return r.CountOf(&then), err
 }
 
@@ -268,7 +268,7 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 func (r *ranking) checkUnchanged(s *Stage) error {
 	retractions, _, err := r.retractionsBetween(r.at.Claims, r.Head.Claims, 1)
 	changed := len(retractions) > 0 || s.Head.LastStep >= r.at.Claims || r.HasGapAfter(ledger.Mark{Claims: r.at.Claims})
-	if err == nil && (changed || r.records.Withdrawals != r.Census.Heeded()) {
+	if err == nil && (changed || r.records.Withdrawals != r.SignerTable.Applied()) {
 		return ErrBadCursor
 	}
 	return err

@@ -16,7 +16,7 @@ const (
 	Copied         Reason = "copied"          // in some finding it has only roots whose runs another origin used first
 )
 
-var Reasons = map[counting.Fate]Reason{
+var Reasons = map[counting.Status]Reason{
 	counting.Retracted: Retracted, counting.Voided: Voided, counting.Revoked: Revoked, counting.Copied: Copied,
 	counting.Inert: Borrowed, counting.Overloaded: TooManyRuns, counting.Unfounded: RootsWithdrawn,
 }
@@ -31,7 +31,7 @@ const (
 	ByRoots      Withdrawer = "roots"
 )
 
-var withdrawers = map[counting.Fate]Withdrawer{counting.Voided: ByVoid, counting.Retracted: ByRetraction, counting.Unfounded: ByRoots}
+var withdrawers = map[counting.Status]Withdrawer{counting.Voided: ByVoid, counting.Retracted: ByRetraction, counting.Unfounded: ByRoots}
 
 // Original is the earlier standing claim that makes another a copy, and the run that both use.
 type Original struct {

@@ -44,10 +44,10 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 		if err != nil {
 			return c, err
 		}
-		countA, errA := v.Count(rowA.Origins, v.Census)
+		countA, errA := v.Count(rowA.Origins, v.SignerTable)
 		both, errB := v.Index.Graph.Members(rowA.Origins, rowB.Origins)
 		c = sweep.Compare()
-		c.NewOrigins = v.Census.Count(both) - countA
+		c.NewOrigins = v.SignerTable.Count(both) - countA
 		if err = cmp.Or(errA, errB); err == nil && c.OnlyB > 0 && c.RunsCompared() {
 			c.Copied, err = v.copiedRuns(sweep)
 		}
@@ -111,7 +111,7 @@ func (v *View) RootsOf(of *tally.Row) (r Roots, witnesses map[uint32]uint64, swe
 	if sweep, err = v.Index.Graph.Sweep(v.Ctx, of.Anchor, of.Anchor); err != nil {
 		return r, nil, nil, err
 	}
-	if r.Count, err = v.Count(of.Origins, v.Census); err != nil {
+	if r.Count, err = v.Count(of.Origins, v.SignerTable); err != nil {
 		return r, nil, nil, err
 	}
 	r.Roots = sweep.Compare().Shared
@@ -124,15 +124,15 @@ func (v *View) RootsOf(of *tally.Row) (r Roots, witnesses map[uint32]uint64, swe
 		if err = cmp.Or(err, rowErr, v.Pace(read)); err != nil {
 			return r, nil, nil, err
 		}
-		origin, c := v.Census.Origin(root.Signer), counting.Claim{Seq: seq, Clock: root.At}
+		origin, c := v.SignerTable.Origin(root.Signer), counting.Claim{Seq: seq, Clock: root.At}
 		held, seen := first[origin]
 		earlier := !seen || order(&c, &held) < 0
-		if stands.Has(origin) && !earlier || v.Census.Revoked(root.Signer) {
+		if stands.Has(origin) && !earlier || v.SignerTable.Revoked(root.Signer) {
 			continue
 		}
-		fate, _, fateErr := withdrawals.Of(&root)
-		err = cmp.Or(err, fateErr)
-		if fate == counting.Stands {
+		status, _, statusErr := withdrawals.Of(&root)
+		err = cmp.Or(err, statusErr)
+		if status == counting.Stands {
 			stands.Add(origin)
 			first[origin] = c
 		} else if earlier && !stands.Has(origin) {

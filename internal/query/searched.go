@@ -59,8 +59,8 @@ func (v *View) named(digits string) (findings []uint64, err error) {
 			findings = append(findings, finding)
 			return true
 		}
-		var speaker ledger.Held
-		if speaker, err = v.speakerOf(finding); err == nil && starts(new(speaker.Finding())[:]) {
+		var representative ledger.Held
+		if representative, err = v.representativeOf(finding); err == nil && starts(new(representative.Finding())[:]) {
 			findings = append(findings, finding)
 		}
 		return err == nil

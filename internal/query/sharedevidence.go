@@ -132,7 +132,7 @@ func (d *Weighing) SharedEvidence(limit int, isWitness func(i int) bool) (list [
 	const mostBytes = 1 << 20
 	v := d.v
 	hidden, err := v.hidden()
-	if asked := [3]uint64{d.fates[0], d.fates[1], uint64(len(hidden.seqs))}; d.sharedAsked != asked && err == nil {
+	if asked := [3]uint64{d.statuses[0], d.statuses[1], uint64(len(hidden.seqs))}; d.sharedAsked != asked && err == nil {
 		var shared []*sharing
 		if shared, err = d.findShared(hidden, isWitness); err == nil {
 			d.shared, d.sharedAsked = shared, asked
@@ -159,7 +159,7 @@ func (d *Weighing) SharedEvidence(limit int, isWitness func(i int) bool) (list [
 			e.URI, e.SHA256 = strings.Clone(e.URI), nil
 		}
 		for _, origin := range s.origins {
-			e.Origins, bytes = append(e.Origins, v.Census.Name(origin)), bytes+len(v.Census.Name(origin))
+			e.Origins, bytes = append(e.Origins, v.SignerTable.Name(origin)), bytes+len(v.SignerTable.Name(origin))
 		}
 		slices.Sort(e.Origins)
 		list, bytes = append(list, e), bytes+evidenceSize(e.Evidence)

@@ -38,8 +38,8 @@ const mostUnsure = 10_000
 
 // earlier is the store at a past point, less what has expired since.
 type earlier struct {
-	claims uint64
-	census *counting.Census
+	claims      uint64
+	signerTable *counting.SignerTable
 }
 
 // Stood returns a page of the findings that met a threshold among the claims and records that this node had
@@ -104,7 +104,7 @@ func confirmed(found []Stood, askPeer func([]claim.ID) ([]bool, error)) (stood [
 
 func (v *View) earlierAt(p arrivals.Point) (earlier, error) {
 	mark, err := v.MarkBefore(p.End)
-	return earlier{mark.Claims, v.Heeding(RecordsMark{Withdrawals: min(p.Withdrawals, v.Census.Heeded())})}, err
+	return earlier{mark.Claims, v.AsOf(RecordsMark{Withdrawals: min(p.Withdrawals, v.SignerTable.Applied())})}, err
 }
 
 // stoodAt returns a finding as it was, if it met a threshold and has a wording.
@@ -115,20 +115,20 @@ func (v *View) stoodAt(then earlier, finding uint64, t Threshold, words *Wording
 	if linked, err := v.Linked(finding); err != nil {
 		return f, false, err
 	} else if linked && t.Joined {
-		return stoodJoined(v.JoiningAt(then.claims, then.census), finding, t, words)
+		return stoodJoined(v.JoiningAt(then.claims, then.signerTable), finding, t, words)
 	}
 	s, err := v.StageBefore(finding, then.claims)
 	if err != nil || s.Dead || !t.Within(&s.Sum) {
 		return f, false, err
 	}
-	if f.Finding, err = v.Numbers(&s, then.census, true); err != nil || !f.Meets(t) {
+	if f.Finding, err = v.Numbers(&s, then.signerTable, true); err != nil || !f.Meets(t) {
 		return f, false, err
 	}
 	if err = v.Describe(&f.Finding, finding); err != nil || !words.Matches(&f.Finding) {
 		return f, false, err
 	}
-	f.Version, err = v.VersionAt(&s, then.census)
-	err = cmp.Or(err, v.JoinAt(&f.Finding, then.claims, then.census))
+	f.Version, err = v.VersionAt(&s, then.signerTable)
+	err = cmp.Or(err, v.JoinAt(&f.Finding, then.claims, then.signerTable))
 	return f, err == nil, err
 }
 
@@ -149,10 +149,10 @@ func (v *View) listUnsure(f *Stood, then earlier, finding uint64, t Threshold) (
 		return false, err
 	}
 	var seqs []uint64
-	err = v.WithReckoning(&s, then.census, func(d *Dossier, r *Reckoning) error {
+	err = v.WithEvaluation(&s, then.signerTable, func(d *StepCache, r *Evaluation) error {
 		claims := d.Claims[:d.below(then.claims)]
 		switch {
-		case slices.ContainsFunc(claims, func(c counting.Claim) bool { return !c.States() && then.census.Voided(c.Enrolment, c.At, c.At) }):
+		case slices.ContainsFunc(claims, func(c counting.Claim) bool { return !c.States() && then.signerTable.Voided(c.Enrolment, c.At, c.At) }):
 			// The void may have raised it, and no claim says when that came.
 		case t.MinCited > 0 || t.MinMethods > 0 || t.Open && slices.ContainsFunc(claims, func(c counting.Claim) bool { return c.Role == counting.Resolution }):
 			for i := range claims {

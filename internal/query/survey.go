@@ -10,26 +10,28 @@ import (
 )
 
 // Survey answers what a collector must know to choose the claims that stay, at one
-// moment. It is not safe for concurrent use.
+// snapshot. It is not safe for concurrent use.
 type Survey struct {
 	*tally.Index
 	v *View
 }
 
-// Survey returns the survey of a moment, which is good as long as that is.
+// Survey returns the survey of a snapshot, which is good as long as that is.
 func (q *Queries) Survey(p tally.Pinned) *Survey {
 	v := q.ViewOf(context.Background(), p)
 	return &Survey{Index: &v.Index, v: v}
 }
 
-// Census returns what the records say of the enrolments.
-func (s *Survey) Census() *counting.Census { return s.v.Census }
+// SignerTable returns what the records say of the enrolments.
+func (s *Survey) SignerTable() *counting.SignerTable { return s.v.SignerTable }
 
 // Order compares claims by id. It leaves any error in *err.
 func (s *Survey) Order(err *error) counting.Order { return s.v.Order(err) }
 
-// ShakenBy returns the findings of the conclusions that may rest on what a retraction withdraws, in no order.
-func (s *Survey) ShakenBy(retraction *tally.Row) ([]uint64, error) { return s.v.ShakenBy(retraction) }
+// AffectedBy returns the findings of the conclusions that may rest on what a retraction withdraws, in no order.
+func (s *Survey) AffectedBy(retraction *tally.Row) ([]uint64, error) {
+	return s.v.AffectedBy(retraction)
+}
 
 // CountAtLeast reports whether a finding has at least a count, which must be above 0.
 func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
@@ -37,7 +39,7 @@ func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
 	if err != nil || at.Dead || int(at.Own.Size) < count {
 		return false, err
 	}
-	f, err := s.v.Numbers(&at, s.v.Census, false)
+	f, err := s.v.Numbers(&at, s.v.SignerTable, false)
 	return f.Count >= count, err
 }
 
@@ -48,7 +50,7 @@ func (s *Survey) EachAbout(subject string, fn func(finding uint64) bool) error {
 		isLink[l.Finding] = true
 		return true
 	})
-	err := s.EachCard(tally.Filed(subject), math.MaxUint64, 1, nil, func(c *tally.Card) bool { return isLink[c.Finding] || fn(c.Finding) })
+	err := s.EachCoveringEntry(tally.Filed(subject), math.MaxUint64, 1, nil, func(c *tally.CoveringEntry) bool { return isLink[c.Finding] || fn(c.Finding) })
 	return cmp.Or(linkErr, err)
 }
 

@@ -9,22 +9,22 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// touchedBy returns, in order, the findings of the claims that a later census covers and an earlier one does not, and
+// touchedBy returns, in order, the findings of the claims that a later signer table covers and an earlier one does not, and
 // those of the conclusions that may rest on them. It also returns how many of the claims are observations or derivations.
-func (v *View) touchedBy(before, after *counting.Census) (findings []uint64, statements int, err error) {
+func (v *View) touchedBy(before, after *counting.SignerTable) (findings []uint64, statements int, err error) {
 	for enrolment := range uint32(after.Len()) {
 		if before.Revoked(enrolment) || !before.Differs(after, enrolment) {
 			continue
 		}
 		revoked, read := after.Revoked(enrolment), 0
-		var shaken counting.Trace
+		var affected counting.Trace
 		listErr := v.Index.EachBy(enrolment, 0, func(seq uint64) bool {
 			r, rowErr := v.Index.Row(seq)
 			read++
 			// A voided statement still spends its names, until it is revoked.
 			covered := before.Voided(enrolment, r.At, r.At)
 			if r.Role != counting.Bystander && (revoked && (!covered || r.MayHaveKey() || r.HasRun()) || !covered && after.Voided(enrolment, r.At, r.At)) {
-				findings, shaken = append(findings, r.Finding), shaken.Join(counting.TraceOf(r.Finding, false))
+				findings, affected = append(findings, r.Finding), affected.Join(counting.TraceOf(r.Finding, false))
 				if r.States() && !covered {
 					statements++
 				}
@@ -32,8 +32,8 @@ func (v *View) touchedBy(before, after *counting.Census) (findings []uint64, sta
 			err = cmp.Or(rowErr, v.Pace(read))
 			return err == nil
 		})
-		if err = cmp.Or(err, listErr); err == nil && shaken != 0 {
-			findings, err = v.Index.AppendResting(findings, after.Enrolments(after.Name(enrolment)), 0, v.Head.Claims, shaken.MayMeet)
+		if err = cmp.Or(err, listErr); err == nil && affected != 0 {
+			findings, err = v.Index.AppendResting(findings, after.Enrolments(after.Name(enrolment)), 0, v.Head.Claims, affected.MayMeet)
 		}
 		if err != nil {
 			return nil, 0, err
@@ -43,11 +43,11 @@ func (v *View) touchedBy(before, after *counting.Census) (findings []uint64, sta
 	return slices.Compact(findings), statements, nil
 }
 
-// ShakenBy returns the findings of the earlier conclusions that may rest on what a retraction withdraws, in no order.
-func (v *View) ShakenBy(retraction *tally.Row) ([]uint64, error) {
+// AffectedBy returns the findings of the earlier conclusions that may rest on what a retraction withdraws, in no order.
+func (v *View) AffectedBy(retraction *tally.Row) ([]uint64, error) {
 	enrolments := []uint32{retraction.Signer}
-	if v.Census.Special(retraction.Signer) {
-		enrolments = v.Census.Enrolments(v.Census.Name(retraction.Signer))
+	if v.SignerTable.Special(retraction.Signer) {
+		enrolments = v.SignerTable.Enrolments(v.SignerTable.Name(retraction.Signer))
 	}
 	return v.Index.AppendResting(nil, enrolments, retraction.Finding, retraction.Seq, func(t counting.Trace) bool { return t.MayRestOn(retraction.Finding) })
 }
@@ -75,7 +75,7 @@ func (v *View) TouchedBetween(before, after RecordsMark, claims uint64) (tally.F
 			return t.findings, nil
 		}
 	}
-	findings, _, err := v.touchedBy(v.Heeding(before), v.Heeding(after))
+	findings, _, err := v.touchedBy(v.AsOf(before), v.AsOf(after))
 	if err != nil {
 		return nil, err
 	}

@@ -55,11 +55,11 @@ type copiers struct {
 // knownCopiers returns what is known of the weighing's claims.
 func (d *Weighing) knownCopiers() *copiers {
 	c, edition := &d.copiers, d.v.Tally.Edition
-	if c.among > len(d.claims) || c.edition > edition || d.census != d.v.Census {
+	if c.among > len(d.claims) || c.edition > edition || d.signerTable != d.v.SignerTable {
 		c = new(copiers)
 	}
 	if c.edition != edition || slices.ContainsFunc(d.claims[c.among:], func(later counting.Claim) bool {
-		clock, copies := c.clocks[d.v.Census.Origin(later.Enrolment)]
+		clock, copies := c.clocks[d.v.SignerTable.Origin(later.Enrolment)]
 		return copies && later.Clock <= clock
 	}) {
 		*c = copiers{clocks: map[uint32]uint64{}, edition: edition}

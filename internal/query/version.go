@@ -25,19 +25,19 @@ type Share struct {
 	Latest uint64
 }
 
-// clockSpan is the least and the greatest clock among the first so many claims of a dossier, and each node's share of them.
+// clockSpan is the least and the greatest clock among the first so many claims of a step cache, and each node's share of them.
 type clockSpan struct {
 	claims           int
 	earliest, latest uint64
 	byNode           map[string]Share
 }
 
-func (c *clockSpan) cover(claims []counting.Claim, census *counting.Census) {
+func (c *clockSpan) cover(claims []counting.Claim, signerTable *counting.SignerTable) {
 	if _, unknown := c.byNode[""]; unknown || c.claims == 0 || c.claims > len(claims) { // an enrolment may be known by now
 		*c = clockSpan{byNode: map[string]Share{}}
 	}
 	for ; c.claims < len(claims); c.claims++ {
-		clock, node := claims[c.claims].Clock, census.Node(claims[c.claims].Enrolment)
+		clock, node := claims[c.claims].Clock, signerTable.Node(claims[c.claims].Enrolment)
 		c.byNode[node] = Share{c.byNode[node].Steps + 1, max(c.byNode[node].Latest, clock)}
 		c.latest = max(c.latest, clock)
 		if c.claims == 0 || clock < c.earliest {
@@ -47,30 +47,30 @@ func (c *clockSpan) cover(claims []counting.Claim, census *counting.Census) {
 }
 
 // VersionAt returns a finding's version at a stage.
-func (v *View) VersionAt(s *Stage, census *counting.Census) (Version, error) {
-	return v.version(s, census, true)
+func (v *View) VersionAt(s *Stage, signerTable *counting.SignerTable) (Version, error) {
+	return v.version(s, signerTable, true)
 }
 
 // version is versionAt, but may leave out ByNode.
-func (v *View) version(s *Stage, census *counting.Census, byNode bool) (version Version, err error) {
+func (v *View) version(s *Stage, signerTable *counting.SignerTable, byNode bool) (version Version, err error) {
 	if byNode && s.Steps == 1 && !s.Conclusions { // most findings
-		return Version{1, s.Clock, s.Clock, census.Heeded(), map[string]Share{census.Node(s.Enrolment): {1, s.Clock}}}, nil
+		return Version{1, s.Clock, s.Clock, signerTable.Applied(), map[string]Share{signerTable.Node(s.Enrolment): {1, s.Clock}}}, nil
 	}
-	err = v.WithDossier(s, func(d *Dossier, n int) error {
-		d.clocks.cover(d.Claims[:n], census)
-		version = Version{Steps: n, Earliest: d.clocks.earliest, Latest: d.clocks.latest, Records: census.Heeded()}
+	err = v.WithStepCache(s, func(d *StepCache, n int) error {
+		d.clocks.cover(d.Claims[:n], signerTable)
+		version = Version{Steps: n, Earliest: d.clocks.earliest, Latest: d.clocks.latest, Records: signerTable.Applied()}
 		if byNode {
 			version.ByNode = maps.Clone(d.clocks.byNode)
 		}
 		if !s.Conclusions && !s.Head.Thinned() {
 			return nil
 		}
-		r, err := d.reckon(v, s, n, census, true)
+		r, err := d.evaluate(v, s, n, signerTable, true)
 		if err != nil {
 			return err
 		}
-		for i, fate := range r.AllFates()[:n] {
-			if d.Claims[i].Trace != 0 && !fate.Live() {
+		for i, status := range r.AllStatuses()[:n] {
+			if d.Claims[i].Trace != 0 && !status.Live() {
 				version.Steps++
 			}
 		}

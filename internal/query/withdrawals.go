@@ -9,12 +9,12 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// withdrawals tells which observations and derivations are withdrawn, under a census and by the claims below a seq.
-// It is for one claim what a standing.Reckoning is for a finding.
+// withdrawals tells which observations and derivations are withdrawn, under a signer table and by the claims below a seq.
+// It is for one claim what a counting.Evaluation is for a finding.
 type withdrawals struct {
 	*View
-	census *counting.Census
-	end    uint64
+	signerTable *counting.SignerTable
+	end         uint64
 
 	// The retractions of the origin and the finding that were last asked about.
 	asked  bool
@@ -24,32 +24,32 @@ type withdrawals struct {
 }
 
 func (v *View) Withdrawals() *withdrawals {
-	return &withdrawals{View: v, census: v.Census, end: v.Head.Claims}
+	return &withdrawals{View: v, signerTable: v.SignerTable, end: v.Head.Claims}
 }
 
 func (w *withdrawals) turnTo(origin string, finding uint64) (err error) {
 	if !w.asked || w.origin != origin || w.in != finding {
-		w.bars, err = w.Index.Bars(w.Tally, w.census, origin, finding, w.end)
+		w.bars, err = w.Index.Bars(w.Tally, w.signerTable, origin, finding, w.end)
 		w.asked, w.origin, w.in = err == nil, origin, finding
 	}
 	return err
 }
 
 // Of says whether a claim is Voided, is Retracted and by what, or else Stands.
-func (w *withdrawals) Of(r *tally.Row) (fate counting.Fate, by claim.ID, err error) {
-	if w.census.Voided(r.Signer, r.At, r.At) {
+func (w *withdrawals) Of(r *tally.Row) (status counting.Status, by claim.ID, err error) {
+	if w.signerTable.Voided(r.Signer, r.At, r.At) {
 		return counting.Voided, by, nil
 	}
-	err = w.turnTo(w.census.Name(r.Signer), r.Finding)
-	if err != nil || !w.bars.Any() && (!r.MayHaveKey() || !w.census.Special(r.Signer)) {
+	err = w.turnTo(w.signerTable.Name(r.Signer), r.Finding)
+	if err != nil || !w.bars.Any() && (!r.MayHaveKey() || !w.signerTable.Special(r.Signer)) {
 		return counting.Stands, by, err
 	}
 	s, err := w.Index.StepOf(r)
 	if err == nil {
-		fate, by, err = w.ofItself(&s.Claim)
+		status, by, err = w.ofItself(&s.Claim)
 	}
-	if err != nil || fate != counting.Stands || s.KeyRef == 0 {
-		return fate, by, err
+	if err != nil || status != counting.Stands || s.KeyRef == 0 {
+		return status, by, err
 	}
 	key, err := w.Index.Digest(s.KeyRef)
 	first, firstErr := w.firstToSpend(key)
@@ -60,8 +60,8 @@ func (w *withdrawals) Of(r *tally.Row) (fate counting.Fate, by claim.ID, err err
 }
 
 // ofItself leaves keys out. The claim must be of the origin and the finding in hand.
-func (w *withdrawals) ofItself(c *counting.Claim) (fate counting.Fate, by claim.ID, err error) {
-	if w.census.Voided(c.Enrolment, c.At, c.At) {
+func (w *withdrawals) ofItself(c *counting.Claim) (status counting.Status, by claim.ID, err error) {
+	if w.signerTable.Voided(c.Enrolment, c.At, c.At) {
 		return counting.Voided, by, nil
 	}
 	bars := &w.bars
@@ -95,19 +95,19 @@ func (v *View) ownTime(err *error) func(*counting.Claim) uint64 {
 // firstToSpend returns the first claim of the origin and the finding in hand that is voided or
 // retracted, is not revoked, and has a name as its key, run or report. It is nil if there is none.
 func (w *withdrawals) firstToSpend(name claim.Digest) (first *counting.Claim, err error) {
-	if !w.bars.Any() && !w.census.HasVoidsOf(w.origin) {
+	if !w.bars.Any() && !w.signerTable.HasVoidsOf(w.origin) {
 		return nil, nil
 	}
 	bearers, err := w.bearersOf(w.in, name)
 	order := w.Order(&err)
 	for i := 0; i < len(bearers) && bearers[i].Seq < w.end && err == nil; i++ {
 		c := &bearers[i]
-		if w.census.Name(c.Enrolment) != w.origin || w.census.Revoked(c.Enrolment) || first != nil && order(first, c) < 0 {
+		if w.signerTable.Name(c.Enrolment) != w.origin || w.signerTable.Revoked(c.Enrolment) || first != nil && order(first, c) < 0 {
 			continue
 		}
-		fate, _, fateErr := w.ofItself(c)
-		err = cmp.Or(err, fateErr)
-		if fate != counting.Stands {
+		status, _, statusErr := w.ofItself(c)
+		err = cmp.Or(err, statusErr)
+		if status != counting.Stands {
 			first = c
 		}
 	}
@@ -115,7 +115,7 @@ func (w *withdrawals) firstToSpend(name claim.Digest) (first *counting.Claim, er
 }
 
 // bearers is a finding's statements below a seq, in order of acceptance, by their keys, runs and reports. It is apart from
-// the finding's dossier, since a reader who holds one dossier may need it for roots in any finding.
+// the finding's step cache, since a reader who holds one step cache may need it for roots in any finding.
 type bearers struct {
 	mu     sync.Mutex
 	byName map[claim.Digest][]counting.Claim
@@ -153,9 +153,9 @@ func (k *keptBearers) grow(claims int) {
 	k.claims += claims
 }
 
-// bearersOf returns a finding's statements that have a name, some of which may be of a later moment.
+// bearersOf returns a finding's statements that have a name, some of which may be of a later snapshot.
 func (v *View) bearersOf(finding uint64, name claim.Digest) (_ []counting.Claim, err error) {
-	b := v.dossiers.bearers.get(finding, v.Dropped)
+	b := v.stepCaches.bearers.get(finding, v.Dropped)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.next >= v.Head.Claims {
@@ -183,6 +183,6 @@ func (v *View) bearersOf(finding uint64, name claim.Digest) (_ []counting.Claim,
 	if err = cmp.Or(err, listErr); err == nil {
 		b.next = v.Head.Claims
 	}
-	v.dossiers.bearers.grow(added)
+	v.stepCaches.bearers.grow(added)
 	return b.byName[name], err
 }

@@ -27,7 +27,7 @@ type withholding struct {
 	dropped uint64     // how many claims had expired
 }
 
-// hidden may hide more than this moment needs, but never less.
+// hidden may hide more than this snapshot needs, but never less.
 func (v *View) hidden() (hidden, error) {
 	ids, findings := v.Signers.Withheld()
 	if len(ids) == 0 {

@@ -146,7 +146,7 @@ func (c *Collector) Admits(from Cut, clock uint64) bool {
 func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed Cut, err error) {
 	switch task.Verb {
 	case Look:
-		proposed, err = c.look(task, len(needed.Lone) > 0)
+		proposed, err = c.look(task, len(needed.UnderReplicated) > 0)
 	case Mark:
 		err = c.mark(ctx, task)
 		if err == nil && task.ExactUnder > 0 { // or the node would say that it has marked, and a moment later take that back
@@ -156,7 +156,7 @@ func (c *Collector) Do(ctx context.Context, task Task, needed Needed) (proposed 
 		err = c.tend(ctx, task, Needed{Awaited: needed.Awaited})
 	case Drop:
 		if !task.Leads {
-			needed.Lone = nil
+			needed.UnderReplicated = nil
 		}
 		err = c.tend(ctx, task, needed)
 		if err == nil {
@@ -190,13 +190,13 @@ func (c *Collector) report(err error) {
 
 func timeOf(clock uint64) time.Time { return time.UnixMicro(int64(clock)).UTC() }
 
-func (c *Collector) look(task Task, lone bool) (proposed Cut, err error) {
+func (c *Collector) look(task Task, underReplicated bool) (proposed Cut, err error) {
 	if head := c.store.Head(); head != c.head {
 		c.head, c.grewAt = head, time.Now()
 	}
 	held, unjudged := c.store.Stats().Claims, c.unjudged.Load()
 	quiet := time.Since(c.grewAt) >= task.Policy.Step && time.Since(c.droppedAt) >= time.Duration(held)*restPerClaim
-	if lone || c.restores.running(task.Policy) { // they would be spared again
+	if underReplicated || c.restores.running(task.Policy) { // they would be spared again
 		unjudged = 0
 	}
 	err = c.withCounter(func(count Counter) {

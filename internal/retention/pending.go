@@ -23,9 +23,9 @@ const outrunShare = 100
 
 // Needed is claims that a cut spares, whatever the policy says.
 type Needed struct {
-	// Lone is this node's own that have one copy, and Awaited is for the claims that are pending anywhere.
-	Lone    []store.Prefix
-	Awaited Awaited
+	// UnderReplicated is this node's own that have one copy, and Awaited is for the claims that are pending anywhere.
+	UnderReplicated []store.Prefix
+	Awaited         Awaited
 }
 
 var errRecordsMissing = errors.New("some claims' enrolments are not known, so neither are their counts")
@@ -53,9 +53,9 @@ type pending struct {
 	// awaited is for this node's pending claims, and found is the held parents that are yet to be added to it.
 	awaited Awaited
 	found   []store.Prefix
-	// heeded is the lab's Awaited as it was last looked up, and needed the claims that are yet to be spared for that or as lone.
-	heeded Awaited
-	needed []uint64
+	// applied is the lab's Awaited as it was last looked up, and needed the claims that are yet to be spared for that or as under-replicated.
+	applied Awaited
+	needed  []uint64
 }
 
 func (c *Collector) mark(ctx context.Context, task Task) error {
@@ -112,7 +112,7 @@ func (w widening) Err() error {
 	return w.Context.Err()
 }
 
-// lapsesAt says which mere copies in the pool no longer keep their parents at a cut.
+// lapsesAt says which cached copies in the pool no longer keep their parents at a cut.
 func (c *Collector) lapsesAt(cut Cut) func(clock uint64) bool {
 	return func(clock uint64) bool { return clock < cut.Horizon && !c.restores.running(c.policy()) }
 }
@@ -161,15 +161,15 @@ func (c *Collector) Awaited(cut Cut) Awaited {
 	return nil
 }
 
-// heed finds the doomed claims that are needed.
-func (c *Collector) heed(ctx context.Context, p *pending, needed Needed) (err error) {
-	lone := slices.SortedFunc(slices.Values(needed.Lone), comparePrefixes)
-	if p.needed, err = c.store.Locate(slices.Compact(lone), math.MaxInt); err != nil || slices.Equal(needed.Awaited, p.heeded) {
+// apply finds the doomed claims that are needed.
+func (c *Collector) apply(ctx context.Context, p *pending, needed Needed) (err error) {
+	underReplicated := slices.SortedFunc(slices.Values(needed.UnderReplicated), comparePrefixes)
+	if p.needed, err = c.store.Locate(slices.Compact(underReplicated), math.MaxInt); err != nil || slices.Equal(needed.Awaited, p.applied) {
 		return err
 	}
-	p.heeded = needed.Awaited
+	p.applied = needed.Awaited
 	return c.survey(func(v survey) error {
-		return v.within(ctx, p.heeded, func(seq uint64) {
+		return v.within(ctx, p.applied, func(seq uint64) {
 			if p.marking.Doomed.Contains(seq) {
 				p.needed = append(p.needed, seq)
 			}
@@ -181,7 +181,7 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 	p := c.pending.Load()
 	p.strict = p.strict || task.Strict
 	exact := p.took < task.ExactUnder
-	if err := c.heed(ctx, p, needed); err != nil {
+	if err := c.apply(ctx, p, needed); err != nil {
 		return err
 	}
 	err := c.withCounter(func(count Counter) {
@@ -194,8 +194,8 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 	if p.missed*missedShare > p.judged || (p.strict || exact) && p.missed > 0 && !c.restores.running(task.Policy) {
 		return ErrStale
 	}
-	for _, lone := range needed.Lone {
-		if clockOf(lone) < p.cut.Horizon {
+	for _, underReplicated := range needed.UnderReplicated {
+		if clockOf(underReplicated) < p.cut.Horizon {
 			p.spared++
 		}
 	}
@@ -210,7 +210,7 @@ func (c *Collector) tend(ctx context.Context, task Task, needed Needed) error {
 func (c *Collector) drop(ctx context.Context, leads bool) error {
 	p := c.pending.Load()
 	p.await()
-	spared := p.heeded
+	spared := p.applied
 	if leads || spared.Fits(p.awaited) { // to join spans now would spare what the lab has dropped
 		spared = spared.Merge(p.awaited)
 	}

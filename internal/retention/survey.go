@@ -15,7 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// survey is one moment of a store, as marking.Claims.
+// survey is one snapshot of a store, as marking.Claims.
 type survey struct {
 	*query.Survey
 	tally.Pinned

@@ -49,7 +49,7 @@ func (s *Store) closeArrivals() {
 
 func (w *writer) point() arrivals.Point {
 	tip, state := w.ledger.Tip(), w.tally.State()
-	return arrivals.Point{End: tip.End, Stamp: tip.Head.Stamp, Withdrawals: state.Census.Heeded()}
+	return arrivals.Point{End: tip.End, Stamp: tip.Head.Stamp, Withdrawals: state.SignerTable.Applied()}
 }
 
 // noteArrival comes before readers see a plan. A claim of this node's own that it has not just signed, as after

@@ -10,7 +10,7 @@ import (
 )
 
 // A store that has collected again and again must keep what a new one keeps of the same claims, in another order.
-func TestAFarHorizonChangesNoFateAndLeavesALiveFindingItsWitnesses(t *testing.T) {
+func TestAFarHorizonChangesNoStatusAndLeavesALiveFindingItsWitnesses(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, []int{3, 12, 80}[seed%3])
 		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))

@@ -28,8 +28,8 @@ import (
 type Sweep struct {
 	Policy                 identity.Retention
 	Horizon, Far, Loosened uint64
-	// Lone and Awaited are those of retention.Needed.
-	Lone, Awaited []Prefix
+	// UnderReplicated and Awaited are those of retention.Needed.
+	UnderReplicated, Awaited []Prefix
 	// Meanwhile runs between the marking and the drop.
 	Meanwhile func()
 	// Strict and ExactUnder are those of retention.Task.
@@ -199,10 +199,10 @@ func TestAnOwnClaimStaysUntilItHasSpread(t *testing.T) {
 	spread, own := w.observe(0, "y"), w.relay(0, others)
 	ingest(t, s, others, spread, own)
 	sweep := sweepTo(w.now(), 2)
-	sweep.Lone = []Prefix{Prefix(own.id[:])}
+	sweep.UnderReplicated = []Prefix{Prefix(own.id[:])}
 	w.equal("the first", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2})
 	w.holds(s, "it and its parent", true, own, others)
-	sweep.Lone = nil
+	sweep.UnderReplicated = nil
 	w.equal("the second", collect(t, s, sweep), outcome{Dropped: 2})
 }
 
@@ -464,8 +464,8 @@ func TestAMarkingAllowsForWithdrawalsThatComeAfterIt(t *testing.T) {
 func TestAnAdoptedOrphanOutlivesAPowerCutAndItsHorizon(t *testing.T) {
 	w, fs := newWorld(t, 1, 4), disktest.New()
 	s, absent := w.open(fs), w.observe(1, "absent")
-	adopted, mere := w.relay(1, absent), w.relay(2, absent)
-	_, err := s.Ingest(blocksOf(adopted, mere), IngestOptions{Copy: true})
+	adopted, cached := w.relay(1, absent), w.relay(2, absent)
+	_, err := s.Ingest(blocksOf(adopted, cached), IngestOptions{Copy: true})
 	must(t, errors.Join(err, s.Adopt([]claim.ID{adopted.id, absent.id}), s.Sync()))
 	s = w.open(fs.Crash(nil))
 	w.equal("the collection", collect(t, s, sweepTo(w.now(), 2)), outcome{})

@@ -225,7 +225,7 @@ func (w *world) deliberate(n int) []*made {
 	return slices.Clone(w.claims[start:])
 }
 
-// A store that is read after each claim never starts its reckonings again, so this tries each way in which they change.
+// A store that is read after each claim never starts its evaluations again, so this tries each way in which they change.
 func TestCrowdedConclusionsEqualAPlainWalkAfterEachClaim(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, []int{2, 5, 9}[seed%3])
@@ -254,7 +254,7 @@ func TestCrowdedConclusionsEqualAPlainWalkAfterEachClaim(t *testing.T) {
 	})
 }
 
-// Each reads its claim back at once, so readers of different moments meet in one finding's reckoning.
+// Each reads its claim back at once, so readers of different moments meet in one finding's evaluation.
 func TestPublishersThatOvertakeEachOtherAreToldWhetherTheyStand(t *testing.T) {
 	const publishers, rounds = 8, 60
 	w := newWorld(t, 1, publishers)
@@ -376,7 +376,7 @@ func TestAChainOfConclusionsIsWalkedOnce(t *testing.T) {
 	w.equal("count once the first root is retracted", count(), 0)
 }
 
-// The finding's reckoning is kept with its walk, which is long, and the watch is then hundreds of its claims behind.
+// The finding's evaluation is kept with its walk, which is long, and the watch is then hundreds of its claims behind.
 func TestAWideConclusionFallsWithOneRootForAWatchThatIsFarBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, 3)

@@ -59,12 +59,12 @@ func (o *oracle) join() {
 	}
 	for _, findings := range joined {
 		if len(findings) > 1 {
-			o.reckonAsOne(findings)
+			o.evaluateAsOne(findings)
 		}
 	}
 }
 
-func (o *oracle) reckonAsOne(findings []*expectedFinding) {
+func (o *oracle) evaluateAsOne(findings []*expectedFinding) {
 	born := func(f *expectedFinding) uint64 { return slices.MinFunc(f.statements, byClaimID).id.Clock() }
 	slices.SortFunc(findings, func(a, b *expectedFinding) int {
 		return cmp.Or(cmp.Compare(born(a), born(b)), bytes.Compare(a.ID[:], b.ID[:]))

@@ -45,7 +45,7 @@ func (s *Store) leaveOutPurged(purge func() error) error {
 }
 
 // TakeLeftOut reads the whole log, and accepts each record that was left out and whose ancestors are back. Those from
-// before a horizon are not waited for any longer, as a mere copy in the pool would not be.
+// before a horizon are not waited for any longer, as a cached copy in the pool would not be.
 func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	var blocks []claim.Block
 	var left uint64

@@ -97,8 +97,8 @@ func TestThePoolsBlocksCanBeFoundAndRead(t *testing.T) {
 	w.equal("statuses", []any{statuses, err}, []any{[]Status{Pending, 0, Accepted}, nil})
 	blocks, consumed, err := s.AnyBlocks(ids, 1<<20)
 	w.equal("blocks", []any{blocks, consumed, err}, []any{blocksOf(orphan, held), 3, nil})
-	pending, mere, err := s.PendingIDs()
-	w.equal("pending", []any{pending, len(mere), err}, []any{ids[:1], 0, nil})
+	pending, cached, err := s.PendingIDs()
+	w.equal("pending", []any{pending, len(cached), err}, []any{ids[:1], 0, nil})
 }
 
 func TestPositionsAndReferencesPassTheirOldLimits(t *testing.T) {

@@ -112,12 +112,12 @@ func walk(m *made) walked {
 
 func canStand(m *made) bool { return walk(m).own }
 
-// heeded reports whether a retraction is its parent's origin's, and is not itself withdrawn.
-func heeded(m *made) bool {
+// applied reports whether a retraction is its parent's origin's, and is not itself withdrawn.
+func applied(m *made) bool {
 	return m.Kind == claim.Retract && m.by.RevokedAt == 0 && !voided(m) && m.parents[0].by.Origin == m.by.Origin
 }
 
-func honoured(m *made) bool { return heeded(m) && states(m.parents[0]) }
+func honoured(m *made) bool { return applied(m) && states(m.parents[0]) }
 
 func resolves(m *made) bool { return m.Kind == claim.Resolve && states(m.parents[0]) }
 
@@ -291,7 +291,7 @@ func (o *oracle) judge(m *made, f *expectedFinding, users map[claim.Digest][]*ma
 }
 
 func (o *oracle) withdrawnBy(m *made) Withdrawer {
-	reopens := func(r *made) bool { return heeded(r) && r.parents[0] == m }
+	reopens := func(r *made) bool { return applied(r) && r.parents[0] == m }
 	switch {
 	case !states(m) && !resolves(m):
 		return ""

@@ -10,8 +10,8 @@ import (
 func TestACopyThatIsPublishedHereIsAcceptedHoweverOld(t *testing.T) {
 	w, fs := newWorld(t, 1, 2), disktest.New()
 	s, parent := w.open(fs), w.observe(0, "s")
-	published, mere := w.relay(0, parent), w.relay(1, parent)
-	_, err := s.Ingest(blocksOf(published, mere), IngestOptions{Copy: true})
+	published, cached := w.relay(0, parent), w.relay(1, parent)
+	_, err := s.Ingest(blocksOf(published, cached), IngestOptions{Copy: true})
 	must(t, err)
 	ingest(t, s, published)
 	must(t, s.Close())
@@ -19,7 +19,7 @@ func TestACopyThatIsPublishedHereIsAcceptedHoweverOld(t *testing.T) {
 	collect(t, s, sweepTo(w.now(), 2))
 	ingest(t, s, parent)
 	w.holds(s, "the published claim", true, published)
-	w.holds(s, "the copy", false, mere)
+	w.holds(s, "the copy", false, cached)
 }
 
 // Each claim may have been accepted elsewhere, and have expired there, while its copy waited here.

@@ -105,15 +105,15 @@ func (s *Store) ScanPool(from uint32, visit func(Pooled) bool) (next uint32, err
 	return uint32(slot), cmp.Or(s.Err(), err)
 }
 
-// PendingIDs returns the ids in the pool, with the mere copies apart. Any that it misses were accepted or purged before it returned.
-func (s *Store) PendingIDs() (lasting, mere []claim.ID, err error) {
+// PendingIDs returns the ids in the pool, with the cached copies apart. Any that it misses were accepted or purged before it returned.
+func (s *Store) PendingIDs() (lasting, cached []claim.ID, err error) {
 	err = s.eachOrphan(func(w *pool.Waiting) error {
-		if w.Mere() {
-			mere = append(mere, w.ID)
+		if w.Cached() {
+			cached = append(cached, w.ID)
 		} else {
 			lasting = append(lasting, w.ID)
 		}
 		return nil
 	})
-	return lasting, mere, cmp.Or(s.Err(), err)
+	return lasting, cached, cmp.Or(s.Err(), err)
 }

@@ -9,12 +9,12 @@ import (
 // Signers knows the lab's records.
 type Signers = tally.Signers
 
-// Parts returns what queries read beside a pinned moment.
+// Parts returns what queries read beside a pinned snapshot.
 func (s *Store) Parts() (*pool.Pool, Signers, *tally.Meter, *arrivals.Timeline) {
 	return s.pool, s.options.Signers, &s.writer.tally.Meter, s.Arrivals
 }
 
-// DropObserver must see the moments just before and after each drop.
+// DropObserver must see the snapshots just before and after each drop.
 type DropObserver interface {
 	// ShowDrop calls publish once, which shows readers the drop and nothing else.
 	ShowDrop(publish func())

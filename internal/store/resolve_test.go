@@ -82,7 +82,7 @@ func TestWhatAResolveLeavesOpen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 1, 8)
-			for range 12 { // so many that the reckoning is kept, and follows each claim
+			for range 12 { // so many that the evaluation is kept, and follows each claim
 				w.report(1, "one", 0)
 			}
 			c.story(w, w.resolve(3, w.report(2, "two", 0)))

@@ -57,7 +57,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	if err := s.log.MendDictionaries(mended); err != nil && !disk.IsUnwritable(err) {
 		return err
 	}
-	extent := s.now().ledger.Extent // once, since a later moment may hold more claims than this one has had
+	extent := s.now().ledger.Extent // once, since a later snapshot may hold more claims than this one has had
 	end := extent.Head.Claims
 	start := end - rand.Uint64N(extent.Held()+1)
 	for _, part := range [][2]uint64{{start, end}, {0, start}} {

@@ -8,8 +8,8 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
-// A list by count has a bound for each birth, which later claims and drops must not make wrong.
-func TestAListByCountStaysInOrderAsBirthsMove(t *testing.T) {
+// A list by count has a bound for each sort key, which later claims and drops must not make wrong.
+func TestAListByCountStaysInOrderAsSortKeysMove(t *testing.T) {
 	const n, minute = 400, 60_000_000
 	w, fs := newWorld(t, 1, 4), disktest.New()
 	see := func(i, by, minutes int) *made {

@@ -125,8 +125,8 @@ type Store struct {
 	duplicates, refused atomic.Uint64
 }
 
-// moment is what the writer publishes with the index.
-type moment struct {
+// snapshotState is what the writer publishes with the index.
+type snapshotState struct {
 	ledger ledger.Tip
 	tally  tally.State
 }
@@ -147,11 +147,11 @@ func (s *Store) Read(fn func(tally.Pinned) error) error {
 
 func (s *Store) pin() (tally.Pinned, Running) {
 	stale, running, snapshot := s.changes.next(), s.readers.enter(), s.db.Snapshot()
-	m := snapshot.Value.(*moment)
+	m := snapshot.Value.(*snapshotState)
 	return tally.Pinned{Ledger: m.ledger.On(snapshot), Index: snapshot, State: &m.tally, Stale: stale}, running
 }
 
-// Pin is Read for a moment that outlasts a call.
+// Pin is Read for a snapshot that outlasts a call.
 func (s *Store) Pin() (p tally.Pinned, unpin func()) {
 	p, running := s.pin()
 	return p, func() { p.Index.Release(); running.Done() }
@@ -164,7 +164,7 @@ func (s *Store) readLedger(fn func(ledger.Reader) error) error {
 // Changed returns a channel that is closed when the store next changes. Take it first, and then look.
 func (s *Store) Changed() <-chan struct{} { return s.changes.next() }
 
-func (s *Store) now() *moment { return s.writer.published() }
+func (s *Store) now() *snapshotState { return s.writer.published() }
 
 // SignersChanged makes counts show the records that have arrived.
 func (s *Store) SignersChanged() { s.writer.signersChanged() }

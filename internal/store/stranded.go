@@ -83,7 +83,7 @@ func (s *Store) HasStranded(ctx context.Context, before uint64) (has bool, err e
 		if id.Clock() >= before {
 			continue
 		}
-		if has, err := s.hasMereCopy(&id); has || err != nil {
+		if has, err := s.hasCachedCopy(&id); has || err != nil {
 			return has, err
 		}
 	}
@@ -102,7 +102,7 @@ func (s *Store) shedStranded(ctx context.Context) error {
 	defer s.custody.Unlock()
 	old, waiting, parents := map[claim.ID]bool{}, map[claim.ID]bool{}, []claim.ID(nil)
 	err := s.eachOrphan(func(w *pool.Waiting) error {
-		if !w.Mere() || !s.stranded.ids[w.ID] {
+		if !w.Cached() || !s.stranded.ids[w.ID] {
 			return nil
 		}
 		waiting[w.ID] = true
@@ -136,14 +136,14 @@ func (s *Store) shedStranded(ctx context.Context) error {
 	return errors.Join(s.compactPool(ctx), s.checkpoints.take()) // or a replay would put them back
 }
 
-// findStranded reads the whole log, once, when the pool first has a mere copy that is old.
+// findStranded reads the whole log, once, when the pool first has a cached copy that is old.
 func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool) error {
 	if s.stranded.known {
 		return nil
 	}
 	var anyCopy, anyOld bool
 	_, err := s.scanPool(0, func(w *pool.Waiting) bool {
-		anyCopy, anyOld = anyCopy || w.Mere(), w.Mere() && lapsed(w.ID.Clock())
+		anyCopy, anyOld = anyCopy || w.Cached(), w.Cached() && lapsed(w.ID.Clock())
 		return !anyOld
 	})
 	err = cmp.Or(s.Err(), err)
@@ -157,8 +157,8 @@ func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool
 		if err != nil {
 			return err
 		}
-		mere, err := s.hasMereCopy(&id)
-		if mere {
+		cached, err := s.hasCachedCopy(&id)
+		if cached {
 			found[id] = true
 		}
 		return errors.Join(err, ctx.Err())
@@ -167,9 +167,9 @@ func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool
 	return err
 }
 
-func (s *Store) hasMereCopy(id *claim.ID) (bool, error) {
+func (s *Store) hasCachedCopy(id *claim.ID) (bool, error) {
 	w, err := s.pool.Find(id)
-	return w != nil && w.Mere(), s.health.judgeRead(err)
+	return w != nil && w.Cached(), s.health.judgeRead(err)
 }
 
 // recallStranded has TakeLeftOut try the records that have left the pool, if an ancestor is back.

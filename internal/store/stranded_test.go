@@ -32,9 +32,9 @@ func TestWhatDamageStrandedLeavesThePoolWhenItIsOld(t *testing.T) {
 	s.ExpireStranded(t.Context())
 	restart()
 	w.equal("pending and left out, after a power cut", []uint64{s.Stats().Pending, s.LeftOut()}, []uint64{1, 0})
-	_, mere, err := s.PendingIDs()
+	_, cached, err := s.PendingIDs()
 	must(t, err)
-	w.equal("the copy of a pending claim", mere[0], pending.id)
+	w.equal("the copy of a pending claim", cached[0], pending.id)
 
 	ingest(t, s, root)
 	s.ExpireStranded(t.Context())

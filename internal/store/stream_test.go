@@ -170,7 +170,7 @@ func TestAWatchGivesEachChangeInOneBatchItsOwnEvent(t *testing.T) {
 }
 
 // Two revocations arrive in one order, and records/ is then copied from a node that had them in the other.
-func TestAWatchIsGoneIfTheRecordsThatItHeededAreNoLongerTheFirst(t *testing.T) {
+func TestAWatchIsGoneIfTheRecordsThatItAppliedAreNoLongerTheFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1, 4)
 		fs := disktest.New()

@@ -77,12 +77,12 @@ func (w *writer) betweenTurns(fn func(*writer)) {
 
 // publish shows readers all that has been written.
 func (w *writer) publish() {
-	w.db.Publish(&moment{w.ledger.Tip(), w.tally.State()})
+	w.db.Publish(&snapshotState{w.ledger.Tip(), w.tally.State()})
 	w.unflushed.Store(int64(w.db.Unflushed()))
 	w.changed()
 }
 
-func (w *writer) published() *moment { return w.db.Value().(*moment) }
+func (w *writer) published() *snapshotState { return w.db.Value().(*snapshotState) }
 
 // signersChanged writes nothing to the disk, so it works while the store cannot.
 func (w *writer) signersChanged() {

@@ -40,21 +40,21 @@ type Copies struct {
 	host  Host
 	peers *peers.Set
 	audit *pending.Audit
-	// With those of the audit, lone is at least the number of acknowledged claims that have only this disk. makingUp is the
-	// handover that will make up for the first of them.
-	lone     uint64
-	makingUp *handover.Request
-	// followed is the roster whose departures lone allows for.
+	// With those of the audit, underReplicated is at least the number of acknowledged claims that have only this disk.
+	// makingUp is the handover that will make up for the first of them.
+	underReplicated uint64
+	makingUp        *handover.Request
+	// followed is the roster whose departures underReplicated allows for.
 	followed *roster.Roster
 	// unspread is those of them that this process knows.
 	unspread []wire.Prefix
 }
 
 // New returns the Copies of a node that starts with so many claims that may have one copy, beside its pool.
-func New(t *links.Table, s Store, host Host, lone uint64) *Copies {
-	c := &Copies{links: t, store: s, host: host, peers: peers.New(t, s, host), lone: max(lone, uint64(s.Waiting())), followed: t.Roster()}
+func New(t *links.Table, s Store, host Host, underReplicated uint64) *Copies {
+	c := &Copies{links: t, store: s, host: host, peers: peers.New(t, s, host), underReplicated: max(underReplicated, uint64(s.Waiting())), followed: t.Roster()}
 	c.Handover = handover.New(t, c.peers, s, host)
-	c.audit, c.Reclaim = pending.New(t, c.peers, s, host.Own, func(claims uint64) { c.lone += claims })
+	c.audit, c.Reclaim = pending.New(t, c.peers, s, host.Own, func(claims uint64) { c.underReplicated += claims })
 	return c
 }
 
@@ -80,7 +80,7 @@ func (c *Copies) Opened(l *links.Link) {
 // Advance asks about all that is due.
 func (c *Copies) Advance() {
 	c.noteDepartures()
-	c.lone += c.peers.ForgetClosed()
+	c.underReplicated += c.peers.ForgetClosed()
 	if !c.peers.Placement().Alone {
 		c.makeUp()
 		c.audit.Advance()
@@ -103,12 +103,12 @@ func (c *Copies) endWaits() {
 	}
 }
 
-// Stop gives up on every publish, and returns Lone.
+// Stop gives up on every publish, and returns UnderReplicated.
 func (c *Copies) Stop() uint64 {
 	for _, request := range c.peers.Requests() {
 		if r, is := request.(*Request); is {
 			r.Cancel()
 		}
 	}
-	return c.Lone()
+	return c.UnderReplicated()
 }

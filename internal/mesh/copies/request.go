@@ -52,7 +52,7 @@ func (c *Copies) Confirm(ids []claim.ID, blocks []pack.Frame, done func()) *Requ
 		for i := range r.Held {
 			r.Held[i] = true
 		}
-		c.lone += uint64(len(ids))
+		c.underReplicated += uint64(len(ids))
 		c.host.Hurry()
 		r.complete()
 	} else if len(ids) > 0 {
@@ -94,11 +94,11 @@ func (r *Request) give(p *peers.Peer) bool {
 	return slices.Contains(r.given, p)
 }
 
-// Cancel gives up. The claims that still have no second copy count as lone.
+// Cancel gives up. The claims that still have no second copy count as under-replicated.
 func (r *Request) Cancel() {
 	c := r.copies
 	if !r.Over {
-		c.lone += uint64(len(r.Open))
+		c.underReplicated += uint64(len(r.Open))
 		for _, i := range r.Open {
 			c.unspread = append(c.unspread, wire.PrefixOf(r.IDs[i]))
 		}

@@ -31,9 +31,9 @@ type State struct {
 	Lost, Blank bool
 	// Epochs holds the latest known epoch of each node's disk by its key, this one's included.
 	Epochs map[uint64]uint64
-	// Lone is at least the number of acknowledged claims that only this disk held.
-	Lone uint64
-	Past manifest.Past
+	// UnderReplicated is at least the number of acknowledged claims that only this disk held.
+	UnderReplicated uint64
+	Past            manifest.Past
 	// Reclaiming names the nodes that have yet to give back the pending claims that this disk has lost.
 	Reclaiming []string
 }
@@ -162,17 +162,17 @@ func (d *Disk) EpochsFor(l *links.Link) []wire.Epoch {
 }
 
 // Advance does any write that is due. It reports whether there are epochs for the neighbours to hear.
-func (d *Disk) Advance(v *Verdict, head, lone uint64) (news bool) {
+func (d *Disk) Advance(v *Verdict, head, underReplicated uint64) (news bool) {
 	now, r := d.links.Now(), d.links.Roster()
 	news, d.told = d.epochs.version() > d.told, d.epochs.version()
 	switch {
 	case d.working:
 	case d.failure != nil:
 		if d.links.Due(d.probeAt) {
-			d.probe(lone)
+			d.probe(underReplicated)
 		}
 	case v.Earned:
-		d.raise(head, lone)
+		d.raise(head, underReplicated)
 	case v.Ready && r.Self.Joining:
 		d.work(d.config.Join, func(err error) {
 			if err != nil {
@@ -180,10 +180,10 @@ func (d *Disk) Advance(v *Verdict, head, lone uint64) (news bool) {
 			}
 		})
 	case d.coverage.Admitted() && (d.raisedAt == 0 || head > d.raisedHead && now > d.raisedAt+raiseEvery):
-		d.raise(head, lone)
+		d.raise(head, underReplicated)
 	case (d.savedTrust != d.coverage.Trusted() || d.savedLost != d.coverage.Lost() || d.savedPlace != d.config.Past(false).Place) && d.links.Due(d.savedAt+firstProbe),
 		d.savedEpochs != d.epochs.version() && d.links.Due(d.savedAt+saveGapPerNode*time.Duration(r.Len())):
-		d.save(d.state(lone), func(error) {})
+		d.save(d.state(underReplicated), func(error) {})
 	}
 	return news
 }
@@ -197,11 +197,11 @@ func (d *Disk) work(run func() error, done func(error)) {
 	})
 }
 
-// state counts at least one lone claim, for a crash may come just after one is acknowledged.
-func (d *Disk) state(lone uint64) State {
+// state counts at least one under-replicated claim, for a crash may come just after one is acknowledged.
+func (d *Disk) state(underReplicated uint64) State {
 	return State{
 		Trusted: d.coverage.Trusted(), Unproven: d.coverage.Unproven(), Lost: d.coverage.Lost(), Blank: d.coverage.Blank(),
-		Epochs: d.epochs.among(d.links.Roster().Keys), Lone: max(lone, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming(),
+		Epochs: d.epochs.among(d.links.Roster().Keys), UnderReplicated: max(underReplicated, 1), Past: d.config.Past(false), Reclaiming: d.config.Reclaiming(),
 	}
 }
 
@@ -216,8 +216,8 @@ func (d *Disk) save(s State, done func(error)) {
 }
 
 // raise gives the disk a new epoch, and admits the node. A trusted disk that is too full for that is admitted all the same.
-func (d *Disk) raise(head, lone uint64) {
-	s, restarts := d.state(lone), d.restarts
+func (d *Disk) raise(head, underReplicated uint64) {
+	s, restarts := d.state(underReplicated), d.restarts
 	s.Trusted, s.Unproven, s.Epochs[d.self] = true, false, d.epochs.next(uint64(d.config.Wall().Unix()))
 	s.Lost, s.Blank = d.coverage.Lacking(), false
 	d.raisedAt, d.raisedHead = d.links.Now(), head
@@ -236,8 +236,8 @@ func (d *Disk) raise(head, lone uint64) {
 }
 
 // probe tries the disk again. Links that were open meanwhile may have brought records that were not kept.
-func (d *Disk) probe(lone uint64) {
-	s := d.state(lone)
+func (d *Disk) probe(underReplicated uint64) {
+	s := d.state(underReplicated)
 	d.work(func() error {
 		if err := d.config.Writable(); err != nil {
 			return err
@@ -257,9 +257,9 @@ func (d *Disk) probe(lone uint64) {
 }
 
 // Last returns the state of a node that is stopping. A copy of its disk that was made while it ran has a lower epoch.
-func (d *Disk) Last(head, lone uint64) State {
-	s := d.state(lone)
-	s.Lone, s.Past = lone, d.config.Past(true)
+func (d *Disk) Last(head, underReplicated uint64) State {
+	s := d.state(underReplicated)
+	s.UnderReplicated, s.Past = underReplicated, d.config.Past(true)
 	if head > d.raisedHead && s.Trusted && !s.Unproven {
 		s.Epochs[d.self] = d.epochs.next(uint64(d.config.Wall().Unix()))
 	}

@@ -42,7 +42,7 @@ func (m *Machine) Covered(peer identity.Node) time.Duration {
 // Status is as of the last Advance. It holds until its Until, or a Pause after that Advance if that is sooner.
 func (m *Machine) Status() Status {
 	s := Status{
-		Verdict: m.verdict, Unknown: m.coverage.Unknown(), OneCopy: m.copies.Lone(), Children: m.tree.Children(),
+		Verdict: m.verdict, Unknown: m.coverage.Unknown(), OneCopy: m.copies.UnderReplicated(), Children: m.tree.Children(),
 		Doubted: !m.coverage.Trusted() || m.coverage.Unproven(), Time: m.clocks.Median(), Warnings: m.health.Warnings(),
 		LinkChanges: m.tree.Changes(), Repaired: m.repair.Repaired(), Lost: m.coverage.Lost(), Polled: m.poll.Granted(),
 	}

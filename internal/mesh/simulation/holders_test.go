@@ -147,7 +147,7 @@ func TestAnOldPendingClaimOutlivesItsNodesDisk(t *testing.T) {
 	}
 }
 
-// The drained node has the only copy, and that is a mere one.
+// The drained node has the only copy, and that is a cached one.
 func TestADrainMakesASecondCopyLast(t *testing.T) {
 	t.Parallel()
 	w := expiring(t, setup{nodes: 5})

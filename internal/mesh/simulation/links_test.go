@@ -223,7 +223,7 @@ func TestANodeThatCannotBeDialledIsPulledFromOnItsOwnLinks(t *testing.T) {
 	for range 5 {
 		n.kill()
 		w.batch(n, 10)
-		n.state.Lone = 0 // or it would hand them over
+		n.state.UnderReplicated = 0 // or it would hand them over
 		n.start()
 		w.within(600*time.Millisecond, "agreed", w.agreeOn(len(w.claims)))
 	}

@@ -117,7 +117,7 @@ func (n *node) startAssuming(ready bool) {
 		n.w.must(n.w.registry.Announce(n.key, n.peer.Address, n.peer.Host))
 	}
 	n.zero = time.Hour + n.w.upTo(time.Hour) - n.w.now - n.gained()
-	n.state.Lone = min(n.state.Lone, n.store.Head()) + uint64(len(n.store.pool))
+	n.state.UnderReplicated = min(n.state.UnderReplicated, n.store.Head()) + uint64(len(n.store.pool))
 	n.packer = packing.NewPacker(func() int { return 1 })
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
@@ -125,7 +125,7 @@ func (n *node) startAssuming(ready bool) {
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
-	n.ends, n.state.Lone = map[links.ID]*end{}, max(1, n.state.Lone)
+	n.ends, n.state.UnderReplicated = map[links.ID]*end{}, max(1, n.state.UnderReplicated)
 	n.wake, n.wasReady, n.owed, n.checked = 0, false, n.w.settled, 0
 	n.checkedOf = map[*node]int{}
 	n.input(func(time.Duration) {})

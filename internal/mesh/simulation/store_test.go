@@ -205,18 +205,18 @@ func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block
 	return blocks, len(ids), nil
 }
 
-func (s *memStore) PendingIDs() (lasting, mere []claim.ID, err error) {
+func (s *memStore) PendingIDs() (lasting, cached []claim.ID, err error) {
 	if err, s.listErr = s.listErr, nil; err != nil {
 		return nil, nil, err
 	}
 	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
-		if s.mere(c) {
-			mere = append(mere, s.claim(c).id)
+		if s.cached(c) {
+			cached = append(cached, s.claim(c).id)
 		} else {
 			lasting = append(lasting, s.claim(c).id)
 		}
 	}
-	return lasting, mere, nil
+	return lasting, cached, nil
 }
 
 func (s *memStore) Waiting() int { return len(s.pool) }
@@ -227,14 +227,14 @@ func (s *memStore) ScanPool(from uint32, visit func(store.Pooled) bool) (next ui
 	}
 	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
 		sc := s.claim(c)
-		if name := sc.publisher.peer.Name; uint32(c) >= from && !visit(store.Pooled{ID: sc.id, Block: sc.block, Origin: name, Node: name, Copy: s.mere(c)}) {
+		if name := sc.publisher.peer.Name; uint32(c) >= from && !visit(store.Pooled{ID: sc.id, Block: sc.block, Origin: name, Node: name, Copy: s.cached(c)}) {
 			return uint32(c) + 1, nil
 		}
 	}
 	return 0, nil
 }
 
-func (s *memStore) mere(c int32) bool { return s.claim(c).publisher != s.node && !s.adopted[c] }
+func (s *memStore) cached(c int32) bool { return s.claim(c).publisher != s.node && !s.adopted[c] }
 
 func (s *memStore) Locate(prefixes []wire.Prefix, _ int) (positions []uint64, err error) {
 	for _, prefix := range prefixes {

@@ -21,13 +21,13 @@ type word struct {
 // wordsIn returns the word of each origin that a finding counts.
 func wordsIn(v *query.View, s *query.Stage) (map[string]word, error) {
 	words := map[string]word{}
-	return words, v.WithReckoning(s, v.Census, func(d *query.Dossier, r *query.Reckoning) (err error) {
+	return words, v.WithEvaluation(s, v.SignerTable, func(d *query.StepCache, r *query.Evaluation) (err error) {
 		order := v.Order(&err)
 		for i, c := range d.Claims[:r.Len()] {
-			if r.Fate(i) != counting.Stands {
+			if r.Status(i) != counting.Stands {
 				continue
 			}
-			name := v.Census.Name(c.Enrolment)
+			name := v.SignerTable.Name(c.Enrolment)
 			w, seen := words[name]
 			if !seen || order(&c, &w.last) > 0 {
 				w.last, w.finding = c, s.Number

@@ -61,16 +61,16 @@ func Finding(ctx context.Context, q *query.Queries, id claim.FindingID, limit in
 		}
 		var w *query.Weighing
 		var witnesses, seenSince map[uint32]uint64
-		var fates []counting.Fate
-		err = v.WithReckoning(&s, v.Census, func(d *query.Dossier, r *query.Reckoning) error {
-			w, fates = d.Weighing(v, r.Len(), r.Settled(), v.Census), r.AllFates()
+		var statuses []counting.Status
+		err = v.WithEvaluation(&s, v.SignerTable, func(d *query.StepCache, r *query.Evaluation) error {
+			w, statuses = d.Weighing(v, r.Len(), r.Settled(), v.SignerTable), r.AllStatuses()
 			var orderErr error
 			witnesses, seenSince = r.Witnesses(), r.SeenSince(v.Order(&orderErr))
 			if orderErr != nil {
 				return orderErr
 			}
-			return e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) (err error) {
-				if fates[i] == counting.Retracted {
+			return e.findUncounted(v, d, statuses, limit, func(i int, u *Uncounted) (err error) {
+				if statuses[i] == counting.Retracted {
 					u.By, err = d.RetractionOf(v, r, i)
 					return err
 				}
@@ -89,7 +89,7 @@ func Finding(ctx context.Context, q *query.Queries, id claim.FindingID, limit in
 			e.SeenSince, e.More = again.Testimony, e.More || len(again.Testimony) < len(seenSince)
 		}
 		if err == nil {
-			err = e.weigh(w, s.Number, fates, func(i int) bool { return fates[i] == counting.Stands }, limit)
+			err = e.weigh(w, s.Number, statuses, func(i int) bool { return statuses[i] == counting.Stands }, limit)
 		}
 		if err == nil {
 			err = e.compare(v, &s, limit)
@@ -116,14 +116,14 @@ func Claim(ctx context.Context, q *query.Queries, id claim.ID, limit int) (Expla
 		if err != nil {
 			return e, err
 		}
-		d, fates, retractions, err := dossierOfRoots(v, sweep)
+		d, statuses, retractions, err := stepCacheOfRoots(v, sweep)
 		if err != nil {
 			return e, err
 		}
-		counts := func(i int) bool { return fates[i] != counting.Revoked }
-		err = e.findUncounted(v, d, fates, limit, func(i int, u *Uncounted) error { u.By = retractions[i]; return nil })
+		counts := func(i int) bool { return statuses[i] != counting.Revoked }
+		err = e.findUncounted(v, d, statuses, limit, func(i int, u *Uncounted) error { u.By = retractions[i]; return nil })
 		if err == nil {
-			err = e.weigh(d.Weighing(v, len(fates), 0, v.Census), row.Finding, fates, counts, limit)
+			err = e.weigh(d.Weighing(v, len(statuses), 0, v.SignerTable), row.Finding, statuses, counts, limit)
 		}
 		if err != nil {
 			return e, err
@@ -145,7 +145,7 @@ func (e *Explanation) hear(v *query.View, seqs map[uint32]uint64, limit int, quo
 	e.Witnesses, e.Testimony = make([]query.Witness, len(origins)), make([]query.Resolved, 0, min(len(origins), limit))
 	for i, origin := range origins {
 		w := &e.Witnesses[i]
-		w.Origin = v.Census.Name(origin)
+		w.Origin = v.SignerTable.Name(origin)
 		if i >= limit || quoted > MostQuoted {
 			continue
 		}
@@ -158,36 +158,36 @@ func (e *Explanation) hear(v *query.View, seqs map[uint32]uint64, limit int, quo
 	return nil
 }
 
-// dossierOfRoots gathers roots as if they were one finding's, with their fates and retractions.
-func dossierOfRoots(v *query.View, sweep *lineage.Sweep) (d *query.Dossier, fates []counting.Fate, retractions map[int]claim.ID, err error) {
-	d, retractions = new(query.Dossier), map[int]claim.ID{}
+// stepCacheOfRoots gathers roots as if they were one finding's, with their statuses and retractions.
+func stepCacheOfRoots(v *query.View, sweep *lineage.Sweep) (d *query.StepCache, statuses []counting.Status, retractions map[int]claim.ID, err error) {
+	d, retractions = new(query.StepCache), map[int]claim.ID{}
 	withdrawals := v.Withdrawals()
 	for seq := range sweep.Roots() {
 		row, err := v.Index.Row(seq)
-		if err = cmp.Or(err, v.Pace(len(fates))); err != nil {
+		if err = cmp.Or(err, v.Pace(len(statuses))); err != nil {
 			return nil, nil, nil, err
 		}
-		fate, by, err := withdrawals.Of(&row)
+		status, by, err := withdrawals.Of(&row)
 		if err = cmp.Or(err, d.Add(v, &row)); err != nil {
 			return nil, nil, nil, err
 		}
-		if v.Census.Revoked(row.Signer) {
-			fate = counting.Revoked
-		} else if fate == counting.Retracted {
-			retractions[len(fates)] = by
+		if v.SignerTable.Revoked(row.Signer) {
+			status = counting.Revoked
+		} else if status == counting.Retracted {
+			retractions[len(statuses)] = by
 		}
-		fates = append(fates, fate)
+		statuses = append(statuses, status)
 	}
-	return d, fates, retractions, nil
+	return d, statuses, retractions, nil
 }
 
-// findUncounted fills in the uncounted, from some claims and their fates. cause fills in what lies behind one that is Retracted or Copied.
-func (e *Explanation) findUncounted(v *query.View, d *query.Dossier, fates []counting.Fate, limit int, cause func(i int, u *Uncounted) error) (err error) {
+// findUncounted fills in the uncounted, from some claims and their statuses. cause fills in what lies behind one that is Retracted or Copied.
+func (e *Explanation) findUncounted(v *query.View, d *query.StepCache, statuses []counting.Status, limit int, cause func(i int, u *Uncounted) error) (err error) {
 	var stands lineage.Set
 	latest, order := map[uint32]int{}, v.Order(&err)
-	for i, fate := range fates {
-		origin := v.Census.Origin(d.Claims[i].Enrolment)
-		if fate == counting.Stands {
+	for i, status := range statuses {
+		origin := v.SignerTable.Origin(d.Claims[i].Enrolment)
+		if status == counting.Stands {
 			stands.Add(origin)
 		} else if !d.Claims[i].States() {
 			continue
@@ -198,11 +198,11 @@ func (e *Explanation) findUncounted(v *query.View, d *query.Dossier, fates []cou
 	maps.DeleteFunc(latest, func(origin uint32, _ int) bool { return stands.Has(origin) })
 	for _, origin := range cut(e, query.ByName(v, latest), limit) {
 		i := latest[origin]
-		u := Uncounted{Witness: query.Witness{Origin: v.Census.Name(origin)}, Reason: query.Reasons[fates[i]]}
+		u := Uncounted{Witness: query.Witness{Origin: v.SignerTable.Name(origin)}, Reason: query.Reasons[statuses[i]]}
 		if err == nil {
 			u.ID, err = v.IDOf(d.Claims[i].Seq)
 		}
-		if err == nil && (fates[i] == counting.Retracted || fates[i] == counting.Copied) {
+		if err == nil && (statuses[i] == counting.Retracted || statuses[i] == counting.Copied) {
 			err = cause(i, &u)
 		}
 		e.Uncounted = append(e.Uncounted, u)
@@ -211,9 +211,9 @@ func (e *Explanation) findUncounted(v *query.View, d *query.Dossier, fates []cou
 }
 
 // weigh fills in what is said of the evidence.
-func (e *Explanation) weigh(w *query.Weighing, finding uint64, fates []counting.Fate, counts func(i int) bool, limit int) error {
+func (e *Explanation) weigh(w *query.Weighing, finding uint64, statuses []counting.Status, counts func(i int) bool, limit int) error {
 	var counted lineage.Set
-	for i := range fates {
+	for i := range statuses {
 		if counts(i) {
 			counted.Add(w.OriginOf(int32(i)))
 		}
@@ -223,7 +223,7 @@ func (e *Explanation) weigh(w *query.Weighing, finding uint64, fates []counting.
 			return err
 		}
 		var more bool
-		e.Shared, more, err = w.SharedEvidence(limit, func(i int) bool { return fates[i] != counting.Inert && counted.Has(w.OriginOf(int32(i))) })
+		e.Shared, more, err = w.SharedEvidence(limit, func(i int) bool { return statuses[i] != counting.Inert && counted.Has(w.OriginOf(int32(i))) })
 		e.More = e.More || more
 		return err
 	})

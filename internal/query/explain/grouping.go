@@ -118,7 +118,7 @@ func joinersOf(v *query.View, link *query.Finding) (by []Joiner, size int, err e
 	}
 	var seqs map[uint32]uint64
 	curated := map[uint32]bool{}
-	err = v.WithReckoning(&s, v.Census, func(_ *query.Dossier, r *query.Reckoning) (err error) {
+	err = v.WithEvaluation(&s, v.SignerTable, func(_ *query.StepCache, r *query.Evaluation) (err error) {
 		seqs = r.Witnesses()
 		for origin, seq := range r.Curators(v.Order(&err)) {
 			seqs[origin], curated[origin] = seq, true

@@ -16,30 +16,30 @@ import (
 type kin struct {
 	query.Finding // its numbers and, if it is needed, its statement
 	query.Stage
-	card tally.Card
+	coveringEntry tally.CoveringEntry
 }
 
-// eachKin calls fn for every kin of a finding whose card matters, or ends with the context's error.
-func (e *Explanation) eachKin(v *query.View, finding uint64, matters func(*tally.Card) bool, fn func(*kin) error) (err error) {
+// eachKin calls fn for every kin of a finding whose covering entry matters, or ends with the context's error.
+func (e *Explanation) eachKin(v *query.View, finding uint64, matters func(*tally.CoveringEntry) bool, fn func(*kin) error) (err error) {
 	const batch = 1000
 	read := 0
 	visit := v.Holding(func(other uint64) bool {
 		read++
-		if err = v.Pace(read); err != nil || !matters(v.Card) {
+		if err = v.Pace(read); err != nil || !matters(v.CoveringEntry) {
 			return err == nil
 		}
-		k := &kin{card: *v.Card}
+		k := &kin{coveringEntry: *v.CoveringEntry}
 		if k.Stage, err = v.Latest(other); err == nil && !k.Dead && other != finding {
-			if k.Finding, err = v.Numbers(&k.Stage, v.Census, true); err == nil {
+			if k.Finding, err = v.Numbers(&k.Stage, v.SignerTable, true); err == nil {
 				err = fn(k)
 			}
 		}
 		return err == nil
 	})
 	filed := tally.Filed(e.Finding.Subject)
-	listErr := v.Index.EachCard(filed, math.MaxUint64, batch, nil, visit)
+	listErr := v.Index.EachCoveringEntry(filed, math.MaxUint64, batch, nil, visit)
 	if listErr == nil && err == nil {
-		listErr = v.Index.EachCardInOtherCase(v.Ctx, filed, batch, visit)
+		listErr = v.Index.EachCoveringEntryInOtherCase(v.Ctx, filed, batch, visit)
 	}
 	return cmp.Or(err, listErr)
 }
@@ -63,8 +63,8 @@ func byStrength(a, b query.Finding) int {
 // mayTake reports whether a finding's numbers leave it a chance.
 func (s *strongest) mayTake(f *query.Finding) bool { return s.cut == nil || byNumbers(f, s.cut) <= 0 }
 
-// mayTakeCard is mayTake by the most that a card allows, which costs no read.
-func (s *strongest) mayTakeCard(c *tally.Card) bool {
+// mayTakeCoveringEntry is mayTake by the most that a covering entry allows, which costs no read.
+func (s *strongest) mayTakeCoveringEntry(c *tally.CoveringEntry) bool {
 	return !c.Whole || c.Step.Irregular || s.mayTake(&query.Finding{Count: int(c.Step.Own.Size), LastAt: c.Step.Last.At})
 }
 
@@ -92,18 +92,20 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 	subject, verdict, tag := claim.NormalSubject(own.Subject), claim.NormalVerdict(own.Verdict), tally.TagOf(own.Verdict)
 	body := tally.BodyTagOf(own.Body)
 	// A finding with no verdict is nobody's change of mind.
-	matters := func(c *tally.Card) bool { return c.BodyTag == 0 || c.BodyTag == body || rivals.mayTakeCard(c) }
+	matters := func(c *tally.CoveringEntry) bool {
+		return c.BodyTag == 0 || c.BodyTag == body || rivals.mayTakeCoveringEntry(c)
+	}
 	err = e.eachKin(v, s.Number, matters, func(k *kin) error {
 		heard, err := e.mayHaveWitness(v, k)
-		if err == nil && !heard && k.card.Tag != tag && !rivals.mayTake(&k.Finding) {
+		if err == nil && !heard && k.coveringEntry.Tag != tag && !rivals.mayTake(&k.Finding) {
 			return nil
-		} else if err == nil && !k.DescribeBy(&k.card) {
+		} else if err == nil && !k.DescribeBy(&k.coveringEntry) {
 			err = v.Describe(&k.Finding, k.Number)
 		}
 		if err != nil || k.SameAs != "" {
 			return err
 		}
-		sameVerdict := k.card.Tag == tag && claim.NormalVerdict(k.Verdict) == verdict
+		sameVerdict := k.coveringEntry.Tag == tag && claim.NormalVerdict(k.Verdict) == verdict
 		if sameVerdict && !k.Withheld && !own.Withheld && strings.EqualFold(k.Body, own.Body) {
 			similar.add(k.Finding)
 		} else if k.Subject == own.Subject || claim.NormalSubject(k.Subject) == subject {
@@ -128,11 +130,11 @@ func (e *Explanation) mayHaveWitness(v *query.View, k *kin) (bool, error) {
 		return k.Count > 0, nil
 	}
 	if enrolment, one := k.Own.Only(); one {
-		return e.hasWitness(v.Census.Name(enrolment)), nil
+		return e.hasWitness(v.SignerTable.Name(enrolment)), nil
 	}
 	members, err := v.Index.Graph.Members(k.Own)
 	for enrolment := range members.All() {
-		if e.hasWitness(v.Census.Name(enrolment)) {
+		if e.hasWitness(v.SignerTable.Name(enrolment)) {
 			return true, nil
 		}
 	}

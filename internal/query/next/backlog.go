@@ -23,7 +23,7 @@ type backlog struct {
 	// Invariant: among the claims below followed, maybe has every finding from floor up that the filter selects.
 	maybe           *seqset.Set
 	floor, followed uint64
-	// That holds under this edition of the census, while so many claims have been dropped, and while no link changes.
+	// That holds under this edition of the signer table, while so many claims have been dropped, and while no link changes.
 	edition, dropped, linksSettled uint64
 
 	candidates cache.Map[uint64, *candidate] // some of maybe
@@ -71,7 +71,7 @@ func (b *backlog) agent(hash uint64) *agent {
 	return b.agents[hash]
 }
 
-// follow heeds the claims that have come since it last did, unless it costs less to start again.
+// follow applies the claims that have come since it last did, unless it costs less to start again.
 func (b *backlog) follow(v *query.View) error {
 	settled, err := v.Index.LinksSettled(v.Head.Claims)
 	if err != nil {
@@ -85,7 +85,7 @@ func (b *backlog) follow(v *query.View) error {
 	started, regrouped := false, new(seqset.Set)
 	scanErr := v.Index.EachRow(b.followed, v.Head.Claims, func(r *tally.Row) bool {
 		started = started || r.Starts()
-		err = cmp.Or(b.heed(v, r), b.doubtGroup(v, r, regrouped))
+		err = cmp.Or(b.apply(v, r), b.doubtGroup(v, r, regrouped))
 		return err == nil
 	})
 	if err = cmp.Or(err, scanErr); err == nil && started {
@@ -100,19 +100,19 @@ func (b *backlog) follow(v *query.View) error {
 	return err
 }
 
-func (b *backlog) heed(v *query.View, r *tally.Row) error {
+func (b *backlog) apply(v *query.View, r *tally.Row) error {
 	if r.States() {
-		a := b.agent(hashOf(v.Census.Name(r.Signer)))
+		a := b.agent(hashOf(v.SignerTable.Name(r.Signer)))
 		a.spoken, a.spokeAt = r.Seq+1, int64(r.At)
 	}
 	if r.Role != counting.Bystander && !r.Starts() {
 		b.doubt(r.Finding)
 	}
-	if !r.Shakes() {
+	if !r.MayAffectOthers() {
 		return nil
 	}
-	shaken, err := v.ShakenBy(r)
-	for _, finding := range shaken {
+	affected, err := v.AffectedBy(r)
+	for _, finding := range affected {
 		b.doubt(finding)
 	}
 	return err
@@ -193,14 +193,14 @@ func (b *backlog) selects(v *query.View, finding uint64) (f query.Finding, selec
 	if err != nil || s.Dead {
 		return f, false, err
 	}
-	if f, err = v.Numbers(&s, v.Census, false); err != nil || !b.lacks(&f) {
+	if f, err = v.Numbers(&s, v.SignerTable, false); err != nil || !b.lacks(&f) {
 		return f, false, err
 	}
 	err = v.Describe(&f, finding)
 	if err != nil || !b.wording.Matches(&f) {
 		return f, false, err
 	}
-	err = v.JoinAt(&f, v.Head.Claims, v.Census)
+	err = v.JoinAt(&f, v.Head.Claims, v.SignerTable)
 	return f, b.lacks(f.Joined()), err
 }
 

@@ -228,7 +228,7 @@ func (s *search) startedByAgent(finding uint64) (bool, error) {
 		return false, nil
 	}
 	first, err := s.view.Index.Row(finding)
-	if err != nil || s.view.Census.Name(first.Signer) != s.Agent {
+	if err != nil || s.view.SignerTable.Name(first.Signer) != s.Agent {
 		return false, err
 	}
 	s.backlog.agent(s.agent).judged.Add(finding)

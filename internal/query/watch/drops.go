@@ -10,7 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// dropPatience is how long the moments around a drop are kept for watches that do not go on.
+// dropPatience is how long the snapshots around a drop are kept for watches that do not go on.
 // The drop's room is not taken back meanwhile.
 const dropPatience = 5 * time.Second
 
@@ -153,15 +153,15 @@ func (w *Watch) examineDropped(before, after *query.View, finding uint64, b *bat
 	if err != nil || then.Dead || !w.query.Within(&then.Sum) {
 		return err
 	}
-	was, err := before.Numbers(&then, before.Census, false)
+	was, err := before.Numbers(&then, before.SignerTable, false)
 	if err != nil {
 		return err
 	} else if !now.Dead {
-		is, err := after.Numbers(&now, after.Heeding(w.at.records), false)
+		is, err := after.Numbers(&now, after.AsOf(w.at.records), false)
 		if err != nil {
 			return err
 		}
-		return w.report(after, &effect{stage: now, moment: after.Head.Claims, was: &was, is: &is}, b)
+		return w.report(after, &effect{stage: now, snapshotClaims: after.Head.Claims, was: &was, is: &is}, b)
 	}
 	var gone query.Finding
 	if !w.isNews(&was, &gone) {
@@ -170,6 +170,6 @@ func (w *Watch) examineDropped(before, after *query.View, finding uint64, b *bat
 	if err := before.Describe(&gone, finding); err != nil || !w.wording.Matches(&gone) {
 		return err
 	}
-	b.add(&Event{EventID: w.Position(), Finding: gone, Version: query.Version{Records: after.Census.Heeded()}, Fell: true})
+	b.add(&Event{EventID: w.Position(), Finding: gone, Version: query.Version{Records: after.SignerTable.Applied()}, Fell: true})
 	return nil
 }

@@ -15,9 +15,9 @@ type effect struct {
 	page *effectPage // nil if it is not shared
 
 	mu sync.Mutex
-	// shaken is the other findings that a retraction may change.
-	shaken    []uint64
-	hasShaken bool
+	// affected is the other findings that a retraction may change.
+	affected    []uint64
+	hasAffected bool
 
 	stage    query.Stage // the finding afterwards
 	hasStage bool
@@ -30,7 +30,7 @@ type effect struct {
 	statement *query.Spelling
 
 	telling
-	moment uint64 // the store's claims when stage's head was read
+	snapshotClaims uint64 // the store's claims when stage's head was read
 	// linked says that its events may have joined numbers, which the claims of other findings change.
 	linked bool
 }
@@ -52,27 +52,27 @@ type judged struct {
 // steady reports whether only a claim of the finding's own can change its numbers.
 func steady(s *query.Stage) bool { return !s.Conclusions && !s.Head.Thinned() }
 
-// shakenBy returns the other findings that a retraction may change. The caller has locked the effect, and must not change them.
-func (e *effect) shakenBy(v *query.View) (_ []uint64, err error) {
-	if !e.hasShaken && e.row.Shakes() {
-		e.shaken, err = v.ShakenBy(&e.row)
-		e.hasShaken = err == nil
-		e.page.grow(8 * len(e.shaken))
+// affectedBy returns the other findings that a retraction may change. The caller has locked the effect, and must not change them.
+func (e *effect) affectedBy(v *query.View) (_ []uint64, err error) {
+	if !e.hasAffected && e.row.MayAffectOthers() {
+		e.affected, err = v.AffectedBy(&e.row)
+		e.hasAffected = err == nil
+		e.page.grow(8 * len(e.affected))
 	}
-	return e.shaken, err
+	return e.affected, err
 }
 
-// shakenWith lists the findings that a retraction may change, with its own.
-func (e *effect) shakenWith(v *query.View) (tally.Falling, error) {
+// affectedWith lists the findings that a retraction may change, with its own.
+func (e *effect) affectedWith(v *query.View) (tally.Falling, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	shaken, err := e.shakenBy(v)
-	return query.FallingOf(slices.Concat(shaken, []uint64{e.row.Finding})), err
+	affected, err := e.affectedBy(v)
+	return query.FallingOf(slices.Concat(affected, []uint64{e.row.Finding})), err
 }
 
-// moveTo brings an effect's head to a reader's moment, and forgets what may be wrong there.
+// moveTo brings an effect's head to a reader's snapshot, and forgets what may be wrong there.
 func (e *effect) moveTo(v *query.View) error {
-	if e.moment == v.Head.Claims {
+	if e.snapshotClaims == v.Head.Claims {
 		return nil
 	}
 	head, err := v.Index.Head(e.stage.Number)
@@ -86,12 +86,12 @@ func (e *effect) moveTo(v *query.View) error {
 	}
 	switch {
 	case e.newest != nil && steady(e.newest) && !e.linked && head == e.stage.Head:
-	case v.Head.Claims < e.moment || head.Thinned():
+	case v.Head.Claims < e.snapshotClaims || head.Thinned():
 		e.telling = telling{}
 	default:
 		e.keepHistory(head)
 	}
-	e.stage.Head, e.moment = head, v.Head.Claims
+	e.stage.Head, e.snapshotClaims = head, v.Head.Claims
 	return nil
 }
 

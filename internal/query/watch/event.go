@@ -40,7 +40,7 @@ func (w *Watch) eventOf(v *query.View, e *effect) (_ *Event, err error) {
 
 // isOutdated is overtaken, remembered.
 func (w *Watch) isOutdated(v *query.View, e *effect) (bool, error) {
-	if e.stage.Head.LastStep < e.stage.End && steady(&e.stage) && w.at.records.Withdrawals == v.Census.Heeded() {
+	if e.stage.Head.LastStep < e.stage.End && steady(&e.stage) && w.at.records.Withdrawals == v.SignerTable.Applied() {
 		return false, nil // as for most: nothing has happened since
 	}
 	for _, j := range e.judged {
@@ -58,25 +58,25 @@ func (w *Watch) isOutdated(v *query.View, e *effect) (bool, error) {
 
 // event tells of an effect. It has the newest numbers, unless a later event will overtake it.
 func (w *Watch) event(v *query.View, of *effect, outdated bool) (*Event, error) {
-	e, is, s, census := &Event{Outdated: outdated}, *of.is, of.newest, v.Census
+	e, is, s, signerTable := &Event{Outdated: outdated}, *of.is, of.newest, v.SignerTable
 	if outdated {
-		s, census = &of.stage, v.Heeding(w.at.records)
+		s, signerTable = &of.stage, v.AsOf(w.at.records)
 	}
 	err := v.Describe(&is, s.Number)
 	if err == nil {
-		e.Finding, err = v.Numbers(s, census, true)
+		e.Finding, err = v.Numbers(s, signerTable, true)
 	}
 	if err == nil {
-		e.OwnEvidence, err = v.OwnEvidenceAt(s, census)
+		e.OwnEvidence, err = v.OwnEvidenceAt(s, signerTable)
 	}
 	if err == nil {
-		e.Version, err = v.VersionAt(s, census)
+		e.Version, err = v.VersionAt(s, signerTable)
 	}
 	f := &e.Finding
 	f.ID, f.Subject, f.Verdict, f.Body, f.Withheld = is.ID, is.Subject, is.Verdict, is.Body, is.Withheld
 	f.SameAs = is.SameAs
 	if err == nil {
-		err = v.JoinAt(f, s.End, census)
+		err = v.JoinAt(f, s.End, signerTable)
 		of.linked = of.linked || f.Group != nil
 	}
 	if err == nil && w.at.scan == noScan {
@@ -88,45 +88,45 @@ func (w *Watch) event(v *query.View, of *effect, outdated bool) (*Event, error) 
 
 // overtaken reports whether a finding that is so at a stage makes news again, through the claims and records that have come since.
 func (w *Watch) overtaken(v *query.View, is *query.Finding, s, newest *query.Stage) (bool, error) {
-	for records := w.at.records; records.Withdrawals != v.Census.Heeded(); {
+	for records := w.at.records; records.Withdrawals != v.SignerTable.Applied(); {
 		next, _ := v.Tally.Arrivals.After(records.Withdrawals)
 		to, err := v.StageBefore(s.Number, max(s.End, next.Claims))
 		if err != nil {
 			return false, err
 		}
-		if news, err := w.newsBetween(v, is, s, &to, v.Heeding(records)); news || err != nil {
+		if news, err := w.newsBetween(v, is, s, &to, v.AsOf(records)); news || err != nil {
 			return news, err
 		}
 		s, records = &to, query.RecordsMark{Withdrawals: next.Withdrawals}
 	}
-	return w.newsBetween(v, is, s, newest, v.Census)
+	return w.newsBetween(v, is, s, newest, v.SignerTable)
 }
 
-// newsBetween reports whether, under one census, a finding is at any time from one stage to another news to a reader who knows it as it is.
-func (w *Watch) newsBetween(v *query.View, is *query.Finding, from, to *query.Stage, census *counting.Census) (news bool, err error) {
+// newsBetween reports whether, under one signer table, a finding is at any time from one stage to another news to a reader who knows it as it is.
+func (w *Watch) newsBetween(v *query.View, is *query.Finding, from, to *query.Stage, signerTable *counting.SignerTable) (news bool, err error) {
 	for _, at := range []*query.Stage{from, to} {
-		if then, err := v.Numbers(at, census, false); err != nil || w.isNews(is, &then) {
+		if then, err := v.Numbers(at, signerTable, false); err != nil || w.isNews(is, &then) {
 			return true, err
 		}
 	}
-	_, news, err = w.newsWithin(v, is, from, to, census)
+	_, news, err = w.newsWithin(v, is, from, to, signerTable)
 	return news, err
 }
 
 // newsWithin returns the seq of the first claim between two stages by which a finding's counts become news, if any does.
 // It finds none where the sum tells the numbers, which have then only risen, so that the ends say all.
-func (w *Watch) newsWithin(v *query.View, is *query.Finding, from, to *query.Stage, census *counting.Census) (seq uint64, news bool, err error) {
-	if summed, err := v.Summed(new(query.Finding), to, census); err != nil || summed || from.End == to.End {
+func (w *Watch) newsWithin(v *query.View, is *query.Finding, from, to *query.Stage, signerTable *counting.SignerTable) (seq uint64, news bool, err error) {
+	if summed, err := v.Summed(new(query.Finding), to, signerTable); err != nil || summed || from.End == to.End {
 		return 0, false, err
 	}
-	err = v.WithDossier(to, func(d *query.Dossier, n int) error {
-		r, err := d.ReckonOnwards(v, from, n, to.End, census)
+	err = v.WithStepCache(to, func(d *query.StepCache, n int) error {
+		r, err := d.EvaluateOnwards(v, from, n, to.End, signerTable)
 		if err != nil {
 			return err
 		}
 		between := *is
 		for end, numbers := range r.Between(from.End, to.End) {
-			between.Take(numbers, d, census)
+			between.Take(numbers, d, signerTable)
 			if seq, news = end-1, w.isNews(is, &between); news {
 				break
 			}
@@ -146,17 +146,17 @@ func (w *Watch) lookAhead(v *query.View, s *query.Stage, end uint64) error {
 	if s.Head.Claims < leastClaims || s.Head.LastStep < s.End || len(w.quiet) == mostFindings {
 		return nil
 	}
-	census := v.Heeding(w.at.records)
-	if summed, err := v.Summed(new(query.Finding), s, census); err != nil || summed {
+	signerTable := v.AsOf(w.at.records)
+	if summed, err := v.Summed(new(query.Finding), s, signerTable); err != nil || summed {
 		return err
 	}
 	to, err := v.StageBefore(s.Number, end)
 	if err != nil {
 		return err
 	}
-	is, isErr := v.Numbers(s, census, false)
-	cited, citedErr := v.Cited(&to, census)
-	seq, news, err := w.newsWithin(v, &is, s, &to, census)
+	is, isErr := v.Numbers(s, signerTable, false)
+	cited, citedErr := v.Cited(&to, signerTable)
+	seq, news, err := w.newsWithin(v, &is, s, &to, signerTable)
 	if err = cmp.Or(isErr, citedErr, err); err != nil || is.Cited < w.query.MinCited && cited >= w.query.MinCited {
 		return err
 	}

@@ -80,7 +80,7 @@ func (f *Feed) follow(v *query.View) (events []FeedEvent, idle bool, err error) 
 	events = make([]FeedEvent, 0, min(most, end-f.at.Claims))
 	rowErr := v.Index.EachRow(f.at.Claims, end, func(r *tally.Row) bool {
 		brief, briefErr := v.Brief(r.Seq)
-		count, countErr := v.Count(r.Origins, v.Census)
+		count, countErr := v.Count(r.Origins, v.SignerTable)
 		former, returned, formerErr := v.Former(brief.ID, r.Seq)
 		f.at.Mark, err = ledger.Mark{Claims: r.Seq + 1, Stamp: brief.Stamp}, cmp.Or(briefErr, countErr, formerErr)
 		if !returned || former < f.at.began {

@@ -20,12 +20,12 @@ type shift struct {
 
 // shiftOf returns that of the present scan.
 func (w *Watch) shiftOf(old, v *query.View) *shift {
-	s := &shift{old: old, view: v, after: v.JoiningAt(w.at.Claims, v.Heeding(w.at.records))}
+	s := &shift{old: old, view: v, after: v.JoiningAt(w.at.Claims, v.AsOf(w.at.records))}
 	switch w.at.scan {
 	case scanOfRecords:
-		s.before = v.JoiningAt(w.at.Claims, v.Heeding(w.at.before))
+		s.before = v.JoiningAt(w.at.Claims, v.AsOf(w.at.before))
 	case scanOfRoots:
-		s.before = v.JoiningAt(w.at.Claims-1, v.Heeding(w.at.records))
+		s.before = v.JoiningAt(w.at.Claims-1, v.AsOf(w.at.records))
 	case scanOfDrop:
 		s.before = old.Joining()
 	}
@@ -87,7 +87,7 @@ func (s *shift) lessened() tally.Falling {
 		listErr := s.old.LinkedFindings()(from, func(finding uint64) bool {
 			var h tally.Head
 			h, err = s.view.Index.Head(finding)
-			return err == nil && (!h.Thinned() && !s.view.WasDropped(h.Speaker) || fn(finding))
+			return err == nil && (!h.Thinned() && !s.view.WasDropped(h.Representative) || fn(finding))
 		})
 		return cmp.Or(err, listErr)
 	}
@@ -188,20 +188,20 @@ func (w *Watch) examineLinked(s *shift, finding uint64, b *batch) error {
 
 // fillJoined gives an event the numbers that a shift has left, and says whether anything has borne on them since.
 func (w *Watch) fillJoined(e *Event, s *shift, finding uint64) (err error) {
-	v, census := s.view, s.view.Heeding(w.at.records)
+	v, signerTable := s.view, s.view.AsOf(w.at.records)
 	var lives bool
 	if e.Finding, lives, err = s.after.Finding(finding); !lives {
-		e.Version.Records = census.Heeded()
+		e.Version.Records = signerTable.Applied()
 		return cmp.Or(err, s.old.Describe(&e.Finding, finding))
 	}
 	stage, err := v.StageBefore(finding, w.at.Claims)
 	if err == nil {
-		e.OwnEvidence, err = v.OwnEvidenceAt(&stage, census)
+		e.OwnEvidence, err = v.OwnEvidenceAt(&stage, signerTable)
 	}
 	if err == nil {
 		e.Version, err = s.after.Version(finding)
 	}
-	if err != nil || w.at.Claims == v.Head.Claims && census == v.Census {
+	if err != nil || w.at.Claims == v.Head.Claims && signerTable == v.SignerTable {
 		return err
 	}
 	now, err := v.Joining().Version(finding)

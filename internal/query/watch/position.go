@@ -39,7 +39,7 @@ func means(v *query.View, p *position) bool {
 
 // canPlace reports whether it is known where among the claims the records after a mark came.
 func canPlace(v *query.View, m query.RecordsMark) (exact bool) {
-	if exact = m.Withdrawals == v.Census.Heeded(); !exact {
+	if exact = m.Withdrawals == v.SignerTable.Applied(); !exact {
 		_, exact = v.Tally.Arrivals.After(m.Withdrawals)
 	}
 	return exact
@@ -81,7 +81,7 @@ func parsePosition(v *query.View, token string) (p position, err error) {
 		return p, query.ErrBadCursor
 	case p.Claims == 0 && (p.dropped != v.Dropped || !means(v, &p) || !canPlace(v, p.records)): // nothing was told, under whatever records
 		p = position{dropped: v.Dropped}
-		p.records, _ = v.RecordsMark(v.Census.Heeded())
+		p.records, _ = v.RecordsMark(v.SignerTable.Applied())
 	case !means(v, &p) || p.scan != noScan && p.base != v.Base:
 		return p, query.ErrGone
 	}

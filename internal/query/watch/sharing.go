@@ -44,9 +44,9 @@ type pageKey struct {
 
 // epoch is all that an effect depends on beside the claims.
 type epoch struct {
-	dropped, edition, heeded uint64
-	records                  query.RecordsMark // that the reader has been told of
-	withheld                 int
+	dropped, edition, applied uint64
+	records                   query.RecordsMark // that the reader has been told of
+	withheld                  int
 }
 
 func (c *effects) page(key pageKey) *effectPage {
@@ -92,7 +92,7 @@ type effectSource struct {
 // enter says under which records the next effects are wanted. Those of claims must be asked for before any of a scan.
 func (s *effectSource) enter(v *query.View, at *position) {
 	ids, findings := v.Signers.Withheld()
-	s.key, s.page = pageKey{epoch: epoch{v.Dropped, v.Tally.Edition, v.Census.Heeded(), at.records, len(ids) + len(findings)}}, nil
+	s.key, s.page = pageKey{epoch: epoch{v.Dropped, v.Tally.Edition, v.SignerTable.Applied(), at.records, len(ids) + len(findings)}}, nil
 }
 
 func (s *effectSource) ofClaim(r *tally.Row) *effect { return s.effect(r.Seq, r) }

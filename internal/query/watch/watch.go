@@ -31,7 +31,7 @@ type Event struct {
 	Fell        bool
 	// Joined says that it goes by the finding's group, whose Version it has.
 	Joined bool
-	// Outdated says that the numbers are those of an earlier moment than the Step's.
+	// Outdated says that the numbers are those of an earlier snapshot than the Step's.
 	Outdated bool
 	// Encoded is for the caller to keep what it makes of the event. Several watches may be given the same one, so nothing else may be changed.
 	Encoded atomic.Value
@@ -70,7 +70,7 @@ func (s *Streams) Watch(q Query, lastEventID string) (*Watch, error) {
 func (w *Watch) start(v *query.View, lastEventID string) (err error) {
 	if lastEventID == "" {
 		w.at.Mark, w.at.dropped, w.at.base = v.Head, v.Dropped, v.Base
-		w.at.records, _ = v.RecordsMark(v.Census.Heeded())
+		w.at.records, _ = v.RecordsMark(v.SignerTable.Applied())
 		if !w.query.FromNow {
 			w.at.scan, w.at.below = scanOfStanding, v.Head.Claims
 		}
@@ -131,14 +131,14 @@ func (w *Watch) advance(v *query.View) (events []*Event, idle bool, err error) {
 	return b.events, false, err
 }
 
-// step goes on in a moment that has no drop since the position, and reports whether it has reached the end.
+// step goes on in a snapshot that has no drop since the position, and reports whether it has reached the end.
 func (w *Watch) step(v *query.View, b *batch) (idle bool, err error) {
 	if !means(v, &w.at) || v.Overtaken(w.at.Mark) {
 		return false, query.ErrGone
 	}
 	// Records take effect at the place among the claims where they came.
-	end, heeded := v.Head.Claims, v.Census.Heeded()
-	if w.at.scan == noScan && w.at.records.Withdrawals != heeded {
+	end, applied := v.Head.Claims, v.SignerTable.Applied()
+	if w.at.scan == noScan && w.at.records.Withdrawals != applied {
 		switch next, exact := v.Tally.Arrivals.After(w.at.records.Withdrawals); {
 		case next.Claims <= w.at.Claims:
 			w.at.scan, w.at.before, w.at.below = scanOfRecords, w.at.records, w.at.Claims
@@ -154,7 +154,7 @@ func (w *Watch) step(v *query.View, b *batch) (idle bool, err error) {
 		return false, w.scanSome(v, b)
 	}
 	err = w.followSome(v, end, b)
-	return w.at.Claims == v.Head.Claims && w.at.scan == noScan && w.at.records.Withdrawals == heeded, err
+	return w.at.Claims == v.Head.Claims && w.at.scan == noScan && w.at.records.Withdrawals == applied, err
 }
 
 // reaching lists the findings that could meet the threshold.
@@ -179,7 +179,7 @@ func (w *Watch) scanSome(v *query.View, b *batch) (err error) {
 		}
 		last, err := v.Index.Row(w.at.Claims - 1)
 		if err == nil {
-			candidates, err = b.ofClaim(&last).shakenWith(v)
+			candidates, err = b.ofClaim(&last).affectedWith(v)
 		}
 		if err != nil {
 			return err
@@ -227,7 +227,7 @@ func (w *Watch) examine(v *query.View, finding uint64, b *batch) (err error) {
 		if e.stage, err = v.StageBefore(finding, w.at.Claims); err != nil {
 			return err
 		}
-		e.hasStage, e.moment = true, v.Head.Claims
+		e.hasStage, e.snapshotClaims = true, v.Head.Claims
 	}
 	if e.stage.Dead || !w.mayWant(e) {
 		return nil
@@ -251,14 +251,14 @@ func (w *Watch) beforeScan(v *query.View, e *effect) (*query.Finding, error) {
 	}
 	switch w.at.scan {
 	case scanOfRecords:
-		was, err := v.Numbers(&e.stage, v.Heeding(w.at.before), false)
+		was, err := v.Numbers(&e.stage, v.AsOf(w.at.before), false)
 		return &was, err
 	case scanOfRoots:
 		before, err := v.StageBefore(e.stage.Number, w.at.Claims-1)
 		if err != nil {
 			return nil, err
 		}
-		was, err := v.Numbers(&before, v.Heeding(w.at.records), false)
+		was, err := v.Numbers(&before, v.AsOf(w.at.records), false)
 		return &was, err
 	}
 	return nil, nil
@@ -266,7 +266,7 @@ func (w *Watch) beforeScan(v *query.View, e *effect) (*query.Finding, error) {
 
 // measure fills in an effect's numbers.
 func (w *Watch) measure(v *query.View, e *effect, was *query.Finding) error {
-	is, err := v.Numbers(&e.stage, v.Heeding(w.at.records), false)
+	is, err := v.Numbers(&e.stage, v.AsOf(w.at.records), false)
 	e.was, e.is, e.hasNumbers = was, &is, err == nil
 	return err
 }
@@ -311,8 +311,8 @@ func (w *Watch) follow(v *query.View, e *effect, end uint64, b *batch) (err erro
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	r := &e.row
-	if r.Shakes() {
-		if shaken, err := e.shakenBy(v); err != nil || len(shaken) > 0 {
+	if r.MayAffectOthers() {
+		if affected, err := e.affectedBy(v); err != nil || len(affected) > 0 {
 			w.at.scan, w.at.below = scanOfRoots, r.Seq
 			return err
 		}
@@ -353,7 +353,7 @@ func (w *Watch) measureClaim(v *query.View, e *effect) (err error) {
 			return err
 		}
 	}
-	s.Head, e.moment, before.End = before.Head, v.Head.Claims, r.Seq
+	s.Head, e.snapshotClaims, before.End = before.Head, v.Head.Claims, r.Seq
 	v.Followed = *s
 	if r.Starts() {
 		return w.measure(v, e, nil)
@@ -369,7 +369,7 @@ func (w *Watch) measureClaim(v *query.View, e *effect) (err error) {
 			return nil
 		}
 	}
-	was, err := v.Numbers(&before, v.Heeding(w.at.records), false)
+	was, err := v.Numbers(&before, v.AsOf(w.at.records), false)
 	if err != nil {
 		return err
 	}
@@ -379,7 +379,7 @@ func (w *Watch) measureClaim(v *query.View, e *effect) (err error) {
 // changesNothing is true only of a claim that leaves its finding's counts as they were.
 func changesNothing(v *query.View, r *tally.Row, before, after *query.Stage) bool {
 	return before.Own == after.Own && before.Cited == after.Cited && !after.Irregular && !after.Shared && !after.Conclusions &&
-		!v.Census.HasVoids() && !v.Census.HasMoves() && (r.Role == counting.Own || !v.Census.HasRevocations())
+		!v.SignerTable.HasVoids() && !v.SignerTable.HasMoves() && (r.Role == counting.Own || !v.SignerTable.HasRevocations())
 }
 
 // isNews reports whether a reader who knows one state of a finding, or none, is to be told of another.

@@ -21,7 +21,7 @@ type Step struct {
 // a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, one with a BuiltAt, which may have
 // the newest code that a retraction leaves, a conclusion, which stands or falls with other findings, or a resolve.
 // Of the plain observations, it takes the ends of each stretch that one enrolment has signed, with one method, between two of its origin's retractions.
-func Deciders(steps []Step, census *counting.Census, order counting.Order, keep func(*Step)) {
+func Deciders(steps []Step, signerTable *counting.SignerTable, order counting.Order, keep func(*Step)) {
 	var retractions []counting.Claim
 	var named []uint64 // the parents of those that go by their own time, which may be the earlier
 	plain := steps[:0]
@@ -35,7 +35,7 @@ func Deciders(steps []Step, census *counting.Census, order counting.Order, keep 
 		case s.Role == counting.Borrowed && !s.Keyed:
 		case s.HasRun || s.Keyed || s.BuiltAt != 0 || !s.Root:
 			keep(&s)
-		case census.FateAlone(&s.Claim) == counting.Stands:
+		case signerTable.StatusAlone(&s.Claim) == counting.Stands:
 			plain = append(plain, s)
 		}
 	}
@@ -45,7 +45,7 @@ func Deciders(steps []Step, census *counting.Census, order counting.Order, keep 
 		return found
 	})
 	byOrigin := func(a, b counting.Claim) int {
-		if n := cmp.Or(cmp.Compare(census.Origin(a.Enrolment), census.Origin(b.Enrolment)), cmp.Compare(placeOf(&a), placeOf(&b))); n != 0 {
+		if n := cmp.Or(cmp.Compare(signerTable.Origin(a.Enrolment), signerTable.Origin(b.Enrolment)), cmp.Compare(placeOf(&a), placeOf(&b))); n != 0 {
 			return n
 		}
 		return order(&a, &b)

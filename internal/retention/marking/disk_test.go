@@ -138,7 +138,7 @@ func (d *disk) CountAtLeast(number uint64, count int) (bool, error) {
 }
 
 // In this model a conclusion does not fall with its roots.
-func (d *disk) ShakenBy(*tally.Row) ([]uint64, error) { return nil, nil }
+func (d *disk) AffectedBy(*tally.Row) ([]uint64, error) { return nil, nil }
 
 func (d *disk) numbered(number uint64) []*block { return d.inFinding(d.names[number]) }
 
@@ -168,7 +168,7 @@ func (d *disk) Steps(number uint64, among *seqset.Set) (steps []Step, err error)
 	return steps, nil
 }
 
-func (d *disk) Reckon(number uint64, fn func(*counting.Reckoning, counting.Facts)) error {
+func (d *disk) Evaluate(number uint64, fn func(*counting.Evaluation, counting.Facts)) error {
 	var steps []counting.Claim
 	for _, b := range d.numbered(number) {
 		step := d.stepOf(b)
@@ -179,8 +179,8 @@ func (d *disk) Reckon(number uint64, fn func(*counting.Reckoning, counting.Facts
 			steps = append(steps, step)
 		}
 	}
-	facts := counting.Facts{Census: d.Census(), Order: d.Order(nil)}
-	fn(counting.Reckon(steps, d.Claims(), facts), facts)
+	facts := counting.Facts{SignerTable: d.SignerTable(), Order: d.Order(nil)}
+	fn(counting.Evaluate(steps, d.Claims(), facts), facts)
 	return nil
 }
 
@@ -188,12 +188,12 @@ func (d *disk) MayBeNamed(r *tally.Row) bool { return d.log[r.Seq].run != 0 || d
 
 func (d *disk) Clock(seq uint64) (uint64, error) { return d.log[seq].clock, nil }
 
-func (d *disk) Census() *counting.Census {
+func (d *disk) SignerTable() *counting.SignerTable {
 	e := counting.NewEnroller(d.records.withdrawals)
 	for _, s := range d.records.signers {
 		e.Add(s)
 	}
-	return new(e.Census())
+	return new(e.SignerTable())
 }
 
 func (d *disk) Order(*error) counting.Order {

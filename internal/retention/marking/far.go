@@ -11,7 +11,7 @@ import (
 // Far is the oldest of the old claims, which neither a count nor being a decider keeps. The zero value has none.
 // Retractions, what voids keep, and parents still stay. So do, in a finding of which any claim stays:
 //
-//   - the reasons for the fate of each claim that stays, such as the original of a copy, so that no drop raises a count;
+//   - the reasons for the status of each claim that stays, such as the original of a copy, so that no drop raises a count;
 //   - the withdrawn claims that keep out a repeat, and the latest old resolve;
 //   - its latest old Witnesses, if it is live: if a claim stays that is not far.
 type Far struct {
@@ -51,7 +51,7 @@ func (m *Marking) startFar(ctx context.Context, claims Claims) error {
 	f.few = map[uint64][]uint64{}
 	err = each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(0, m.end, fn) }, func(c *tally.Row) error {
 		if !m.Doomed.Contains(c.Seq) {
-			f.heed(claims, c, f.Claims.Contains(c.Seq))
+			f.apply(claims, c, f.Claims.Contains(c.Seq))
 		}
 		return nil
 	})
@@ -61,8 +61,8 @@ func (m *Marking) startFar(ctx context.Context, claims Claims) error {
 	return m.finishWork(ctx, claims)
 }
 
-// heed takes a claim that stays.
-func (f *far) heed(claims Claims, c *tally.Row, isFar bool) {
+// apply takes a claim that stays.
+func (f *far) apply(claims Claims, c *tally.Row, isFar bool) {
 	if !f.losing.Contains(c.Finding) {
 		return
 	}
@@ -80,15 +80,15 @@ func (f *far) greet(claims Claims, c *tally.Row) (err error) {
 	if clock < f.Horizon && f.losing.Contains(c.Finding) {
 		clock, err = claims.Clock(c.Seq)
 	}
-	f.heed(claims, c, clock < f.Before)
-	if c.Role != counting.Bystander && (clock < f.Horizon || !c.States() || c.Shakes()) {
-		f.shake(c.Finding)
+	f.apply(claims, c, clock < f.Before)
+	if c.Role != counting.Bystander && (clock < f.Horizon || !c.States() || c.MayAffectOthers()) {
+		f.markAffected(c.Finding)
 	}
 	return err
 }
 
-// shake notes that the fates of a finding's old claims may have changed.
-func (f *far) shake(finding uint64) {
+// markAffected notes that the statuses of a finding's old claims may have changed.
+func (f *far) markAffected(finding uint64) {
 	if f.staying.Contains(finding) {
 		f.due.Add(finding)
 	}
@@ -101,7 +101,7 @@ func (m *Marking) workFar(claims Claims) error {
 	f := &m.far
 	if len(f.kept) > 0 {
 		c, err := claims.Row(pop(&f.kept))
-		f.heed(claims, &c, f.Claims.Contains(c.Seq))
+		f.apply(claims, &c, f.Claims.Contains(c.Seq))
 		return err
 	}
 	for finding, seqs := range f.few { // any one
@@ -133,12 +133,12 @@ func (m *Marking) allReasons(live bool) func(*counting.Reasons) {
 
 // keepReasons keeps the claims of a finding that fn has named.
 func (m *Marking) keepReasons(claims Claims, finding uint64, fn func(*counting.Reasons)) error {
-	return m.keepReasonsIn(claims, func(with func(*counting.Reckoning, counting.Facts)) error { return claims.Reckon(finding, with) }, fn)
+	return m.keepReasonsIn(claims, func(with func(*counting.Evaluation, counting.Facts)) error { return claims.Evaluate(finding, with) }, fn)
 }
 
-func (m *Marking) keepReasonsIn(claims Claims, reckon func(func(*counting.Reckoning, counting.Facts)) error, fn func(*counting.Reasons)) error {
+func (m *Marking) keepReasonsIn(claims Claims, evaluate func(func(*counting.Evaluation, counting.Facts)) error, fn func(*counting.Reasons)) error {
 	var named []uint64
-	err := reckon(func(r *counting.Reckoning, facts counting.Facts) {
+	err := evaluate(func(r *counting.Evaluation, facts counting.Facts) {
 		r.WithReasons(facts, m.far.Horizon, func(seq uint64) {
 			if m.Doomed.Contains(seq) {
 				named = append(named, seq)

@@ -45,9 +45,9 @@ func (l *boundedLab) collect(meanwhile func()) {
 	if err != nil {
 		l.Fatal(err)
 	}
-	heeded := l.records.withdrawals
+	applied := l.records.withdrawals
 	meanwhile()
-	if l.records.withdrawals != heeded {
+	if l.records.withdrawals != applied {
 		m.Reconsider()
 	}
 	if err := m.Follow(l.Context(), l.disk); err != nil {
@@ -102,7 +102,7 @@ func (l *boundedLab) step() {
 	}
 }
 
-func TestAFarHorizonChangesNoFateAndLeavesALiveFindingItsWitnesses(t *testing.T) {
+func TestAFarHorizonChangesNoStatusAndLeavesALiveFindingItsWitnesses(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -18,8 +18,8 @@ type Joining interface {
 	Joined(finding uint64) (members, links []uint64, err error)
 	// JoinedBy returns the findings and the links of a link's group, if it is one that holds.
 	JoinedBy(link uint64) (findings, links []uint64, err error)
-	// ReckonJoined is Reckon for members, taken as one finding.
-	ReckonJoined(members []uint64, fn func(*counting.Reckoning, counting.Facts)) error
+	// EvaluateJoined is Evaluate for members, taken as one finding.
+	EvaluateJoined(members []uint64, fn func(*counting.Evaluation, counting.Facts)) error
 }
 
 // groups keeps of joined findings what the other rules would keep if they were one, and the links that make them so.
@@ -48,15 +48,15 @@ func (m *Marking) startGroups(ctx context.Context, claims Claims) error {
 	return m.finishWork(ctx, claims)
 }
 
-// heedJoined takes a claim that stays.
-func (m *Marking) heedJoined(claims Claims, c *tally.Row) error {
+// applyJoined takes a claim that stays.
+func (m *Marking) applyJoined(claims Claims, c *tally.Row) error {
 	m.noteIfStaying(c)
 	m.fallen = m.fallen || c.Role == counting.Retraction && m.groups.joining.Contains(c.Finding)
-	return m.groups.shake(claims, c.Finding)
+	return m.groups.markAffected(claims, c.Finding)
 }
 
-// shake notes that a finding has changed.
-func (g *groups) shake(claims Claims, finding uint64) error {
+// markAffected notes that a finding has changed.
+func (g *groups) markAffected(claims Claims, finding uint64) error {
 	linked, err := claims.Linked(finding)
 	if linked {
 		g.due.Add(finding)
@@ -74,7 +74,7 @@ func (m *Marking) workGroups(claims Claims) error {
 		if err != nil {
 			return err
 		}
-		return m.heedJoined(claims, &c)
+		return m.applyJoined(claims, &c)
 	}
 	finding := g.due.Max()
 	g.due.Remove(finding)
@@ -116,11 +116,11 @@ func (m *Marking) judgeJoined(claims Claims, members, links []uint64) (err error
 	if err != nil || !slices.ContainsFunc(members, m.far.losing.Contains) {
 		return err
 	}
-	reckon := func(fn func(*counting.Reckoning, counting.Facts)) error { return claims.ReckonJoined(members, fn) }
-	return m.keepReasonsIn(claims, reckon, m.allReasons(slices.ContainsFunc(members, g.live.Contains)))
+	evaluate := func(fn func(*counting.Evaluation, counting.Facts)) error { return claims.EvaluateJoined(members, fn) }
+	return m.keepReasonsIn(claims, evaluate, m.allReasons(slices.ContainsFunc(members, g.live.Contains)))
 }
 
-// noteWhatStays goes over a member's claims once. After that, heedJoined is told of each.
+// noteWhatStays goes over a member's claims once. After that, applyJoined is told of each.
 func (m *Marking) noteWhatStays(claims Claims, finding uint64) error {
 	if !m.groups.noted.Add(finding) {
 		return nil
@@ -154,7 +154,7 @@ func (m *Marking) keepWholeIfCounted(claims Claims, members []uint64) (err error
 	}
 	counted := slices.ContainsFunc(members, g.retracted.Contains)
 	if !counted {
-		err = claims.ReckonJoined(members, func(r *counting.Reckoning, _ counting.Facts) { counted = len(r.Witnesses()) >= m.keepCount })
+		err = claims.EvaluateJoined(members, func(r *counting.Evaluation, _ counting.Facts) { counted = len(r.Witnesses()) >= m.keepCount })
 	}
 	for i := 0; counted && i < len(loose) && err == nil; i++ {
 		g.whole.Add(loose[i])

@@ -63,11 +63,11 @@ func (l *links) greet(claims Claims, c *tally.Row) error {
 	if _, isLink := l.old[c.Finding]; isLink && c.Role != counting.Bystander {
 		l.due.Add(c.Finding)
 	}
-	return l.heed(claims, c)
+	return l.apply(claims, c)
 }
 
-// heed takes a claim that stays.
-func (l *links) heed(claims Claims, c *tally.Row) error {
+// apply takes a claim that stays.
+func (l *links) apply(claims Claims, c *tally.Row) error {
 	if _, isLink := l.old[c.Finding]; isLink || !c.States() {
 		return nil
 	}
@@ -94,7 +94,7 @@ func (m *Marking) workLinks(claims Claims) error {
 		if err != nil {
 			return err
 		}
-		return l.heed(claims, &c)
+		return l.apply(claims, &c)
 	}
 	link := l.old[l.due.Max()]
 	l.due.Remove(link.Finding)
@@ -134,7 +134,7 @@ func (l *links) wait(link tally.Link) {
 
 // doomedWitnesses returns those of the claims by which a link holds, if it does.
 func (m *Marking) doomedWitnesses(claims Claims, link uint64) (seqs []uint64, err error) {
-	err = claims.Reckon(link, func(r *counting.Reckoning, facts counting.Facts) {
+	err = claims.Evaluate(link, func(r *counting.Evaluation, facts counting.Facts) {
 		if !r.Holds() {
 			return
 		}

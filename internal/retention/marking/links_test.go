@@ -38,10 +38,10 @@ func (d *disk) TopicOfRow(r *tally.Row) (tally.Topic, error) {
 }
 
 // Each has a verdict of its own too, so none are joined. The store's tests have those that are.
-func (d *disk) Linked(uint64) (bool, error)                                            { return false, nil }
-func (d *disk) Joined(uint64) (members, links []uint64, err error)                     { return nil, nil, nil }
-func (d *disk) JoinedBy(uint64) (findings, links []uint64, err error)                  { return nil, nil, nil }
-func (d *disk) ReckonJoined([]uint64, func(*counting.Reckoning, counting.Facts)) error { return nil }
+func (d *disk) Linked(uint64) (bool, error)                                               { return false, nil }
+func (d *disk) Joined(uint64) (members, links []uint64, err error)                        { return nil, nil, nil }
+func (d *disk) JoinedBy(uint64) (findings, links []uint64, err error)                     { return nil, nil, nil }
+func (d *disk) EvaluateJoined([]uint64, func(*counting.Evaluation, counting.Facts)) error { return nil }
 
 func (r records) linkHolds(link []*block) bool {
 	nodes, curated := map[string]bool{}, false

@@ -12,7 +12,7 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Claims is a node's claims at one moment. Of a row, marking reads the seq, which is above its parents', the kind, the signer, the
+// Claims is a node's claims at one snapshot. Of a row, marking reads the seq, which is above its parents', the kind, the signer, the
 // at, and the finding, whose number does not change and is above none of its claims' seqs.
 type Claims interface {
 	Linking
@@ -30,18 +30,18 @@ type Claims interface {
 	Parents(dst []uint64, seq uint64) ([]uint64, error)
 
 	CountAtLeast(finding uint64, count int) (bool, error)
-	// ShakenBy returns the findings of the conclusions that may fall by a retraction.
-	ShakenBy(retraction *tally.Row) ([]uint64, error)
+	// AffectedBy returns the findings of the conclusions that may fall by a retraction.
+	AffectedBy(retraction *tally.Row) ([]uint64, error)
 	EachInFinding(finding, from uint64, fn func(*tally.Row) bool) error
 	// Steps returns those of a finding's steps that are in a set.
 	Steps(finding uint64, among *seqset.Set) ([]Step, error)
-	// Reckon calls fn with the fates of a finding's claims, and what they were worked out from.
-	Reckon(finding uint64, fn func(*counting.Reckoning, counting.Facts)) error
+	// Evaluate calls fn with the statuses of a finding's claims, and what they were worked out from.
+	Evaluate(finding uint64, fn func(*counting.Evaluation, counting.Facts)) error
 	// MayBeNamed is true of every statement that has a key, or a run at or beneath it.
 	MayBeNamed(*tally.Row) bool
 	// Clock returns that of a claim's id.
 	Clock(seq uint64) (uint64, error)
-	Census() *counting.Census
+	SignerTable() *counting.SignerTable
 	// Order leaves any error in *err.
 	Order(err *error) counting.Order
 }
@@ -57,14 +57,14 @@ type Claims interface {
 //   - the witnesses of a link that holds, if a claim about either of its subjects stays.
 //
 // Joined findings are also judged as one, and keep all their group's links. Far says what differs for the oldest.
-// Call Start, and then Follow with each later moment. What is Doomed only shrinks.
+// Call Start, and then Follow with each later snapshot. What is Doomed only shrinks.
 type Marking struct {
 	keepCount int
 	old       *seqset.Set
 	lastOld   uint64
 	// Doomed is the old claims that nothing has kept so far.
 	Doomed *seqset.Set
-	// The claims from swept up to end have been heeded. Start has yet to come to those below.
+	// The claims from swept up to end have been applied. Start has yet to come to those below.
 	swept, end uint64
 
 	// A finding with one step needs no deciding, for its relays rest on that. Of the several, which have
@@ -90,15 +90,15 @@ type Marking struct {
 	parents []uint64
 }
 
-// Start marks the claims of one moment. The old must include their own ancestors. It takes over doomed, which is those
+// Start marks the claims of one snapshot. The old must include their own ancestors. It takes over doomed, which is those
 // of them that may go if the policy says so.
 func Start(ctx context.Context, claims Claims, old, doomed *seqset.Set, keepCount int, oldest Far) (*Marking, error) {
 	m := &Marking{keepCount: keepCount, old: old, lastOld: old.Max(), Doomed: doomed, end: claims.Claims(), far: far{Far: oldest}}
 	if old.Len() == 0 {
 		return m, nil
 	}
-	s := sweep{Marking: m, claims: claims, voided: newVoided(claims.Census())}
-	m.withdrawals = claims.Census().Heeded()
+	s := sweep{Marking: m, claims: claims, voided: newVoided(claims.SignerTable())}
+	m.withdrawals = claims.SignerTable().Applied()
 	if err := s.run(ctx); err != nil {
 		return m, err
 	}
@@ -193,7 +193,7 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRow(m.end, claims.Claims(), fn) }, func(c *tally.Row) error {
 		m.end = c.Seq + 1
-		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.links.greet(claims, c), m.heedJoined(claims, c), m.pinShaken(claims, c))
+		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.links.greet(claims, c), m.applyJoined(claims, c), m.pinAffected(claims, c))
 	})
 	for err == nil && m.unchecked.Len() > 0 {
 		finding := m.unchecked.Max()
@@ -204,7 +204,7 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 		err = cmp.Or(m.pinIfCounted(claims, finding), ctx.Err())
 	}
 	if err == nil {
-		err = m.heedLateVoids(ctx, claims)
+		err = m.applyLateVoids(ctx, claims)
 	}
 	if err == nil && !m.groups.started {
 		err = m.startGroups(ctx, claims)
@@ -272,16 +272,16 @@ func (m *Marking) greet(claims Claims, c *tally.Row) error {
 	return m.pinIfCounted(claims, c.Finding)
 }
 
-// pinShaken judges the findings in which a retraction makes a conclusion fall, since the copies of its runs then stand.
-func (m *Marking) pinShaken(claims Claims, c *tally.Row) error {
-	if c.Kind != claim.Retract && !c.Shakes() || m.keepCount == 0 && m.far.staying.Len() == 0 {
+// pinAffected judges the findings in which a retraction makes a conclusion fall, since the copies of its runs then stand.
+func (m *Marking) pinAffected(claims Claims, c *tally.Row) error {
+	if c.Kind != claim.Retract && !c.MayAffectOthers() || m.keepCount == 0 && m.far.staying.Len() == 0 {
 		return nil
 	}
-	shaken, err := claims.ShakenBy(c)
-	slices.Sort(shaken)
-	for _, finding := range slices.Compact(shaken) {
-		m.far.shake(finding)
-		err = cmp.Or(err, m.groups.shake(claims, finding))
+	affected, err := claims.AffectedBy(c)
+	slices.Sort(affected)
+	for _, finding := range slices.Compact(affected) {
+		m.far.markAffected(finding)
+		err = cmp.Or(err, m.groups.markAffected(claims, finding))
 		if err == nil && finding <= m.lastOld {
 			err = m.pinIfCounted(claims, finding)
 		}
@@ -335,7 +335,7 @@ func (m *Marking) keepStep(s *Step) {
 func (m *Marking) decide(claims Claims, steps []Step) (err error) {
 	steps = slices.DeleteFunc(steps, func(s Step) bool { return m.far.Claims.Contains(s.Seq) })
 	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != counting.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
-		Deciders(steps, claims.Census(), claims.Order(&err), m.keepStep)
+		Deciders(steps, claims.SignerTable(), claims.Order(&err), m.keepStep)
 	}
 	return err
 }

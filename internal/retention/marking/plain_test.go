@@ -9,7 +9,7 @@ import (
 
 // plainlyDoomed applies Marking's five rules to every claim, again and again until they keep no more.
 func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set {
-	doomed, census, heeded := old.Clone(), d.Census(), map[uint64]bool{}
+	doomed, signerTable, applied := old.Clone(), d.SignerTable(), map[uint64]bool{}
 	doomed.Subtract(spared)
 	youngRetraction := func(b *block) bool { return b.kind == claim.Retract && !old.Contains(d.seqs[b]) }
 	pinned := func(claims []*block) bool {
@@ -23,7 +23,7 @@ func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set
 	for _, b := range d.keptByVoids(old) {
 		doomed.Remove(d.seqs[b])
 	}
-	for size := uint64(0); size != doomed.Len(); clear(heeded) {
+	for size := uint64(0); size != doomed.Len(); clear(applied) {
 		size = doomed.Len()
 		for _, b := range slices.Backward(d.all()) {
 			if doomed.Contains(d.seqs[b]) {
@@ -32,12 +32,12 @@ func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set
 			for _, parent := range b.parents {
 				doomed.Remove(d.seqs[parent])
 			}
-			if heeded[b.finding] || !slices.ContainsFunc(d.inFinding(b.finding), func(o *block) bool { return doomed.Contains(d.seqs[o]) }) {
+			if applied[b.finding] || !slices.ContainsFunc(d.inFinding(b.finding), func(o *block) bool { return doomed.Contains(d.seqs[o]) }) {
 				continue
 			}
-			heeded[b.finding] = true
+			applied[b.finding] = true
 			steps, _ := d.Steps(d.numbers[b.finding], old)
-			Deciders(steps, census, d.Order(nil), func(s *Step) { doomed.Remove(s.Seq) })
+			Deciders(steps, signerTable, d.Order(nil), func(s *Step) { doomed.Remove(s.Seq) })
 		}
 	}
 	return doomed

@@ -14,8 +14,8 @@ var mostOfAVoid = 10_000
 
 // voided sorts old claims with a key by the voids that cover them. Only such a claim can tell a node that a new one repeats what was voided.
 type voided struct {
-	census *counting.Census
-	byVoid map[originsVoid]covered
+	signerTable *counting.SignerTable
+	byVoid      map[originsVoid]covered
 }
 
 type originsVoid struct {
@@ -29,16 +29,18 @@ type covered struct {
 	kept   []uint64
 }
 
-func newVoided(census *counting.Census) voided { return voided{census, map[originsVoid]covered{}} }
+func newVoided(signerTable *counting.SignerTable) voided {
+	return voided{signerTable, map[originsVoid]covered{}}
+}
 
 func (v voided) add(seq uint64, enrolment uint32, at uint64) {
-	for void := range v.census.VoidsAt(enrolment, at) {
-		key := originsVoid{v.census.Origin(enrolment), void}
+	for void := range v.signerTable.VoidsAt(enrolment, at) {
+		key := originsVoid{v.signerTable.Origin(enrolment), void}
 		c := v.byVoid[key]
 		c.claims++
 		if c.claims > mostOfAVoid {
 			c.kept = nil
-		} else if !v.census.Revoked(enrolment) {
+		} else if !v.signerTable.Revoked(enrolment) {
 			c.kept = append(c.kept, seq)
 		}
 		v.byVoid[key] = c
@@ -60,10 +62,10 @@ func (m *Marking) keepVoided(ctx context.Context, claims Claims, v voided) error
 	return nil
 }
 
-// heedLateVoids keeps what any voids keep that have come since the last were heeded.
-func (m *Marking) heedLateVoids(ctx context.Context, claims Claims) error {
-	v := newVoided(claims.Census())
-	if v.census.Heeded() == m.withdrawals || m.keyed.Len() == 0 {
+// applyLateVoids keeps what any voids keep that have come since the last were applied.
+func (m *Marking) applyLateVoids(ctx context.Context, claims Claims) error {
+	v := newVoided(claims.SignerTable())
+	if v.signerTable.Applied() == m.withdrawals || m.keyed.Len() == 0 {
 		return nil
 	}
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(&m.keyed, fn) }, func(c *tally.Row) error {
@@ -74,7 +76,7 @@ func (m *Marking) heedLateVoids(ctx context.Context, claims Claims) error {
 		err = m.keepVoided(ctx, claims, v)
 	}
 	if err == nil {
-		m.withdrawals = v.census.Heeded()
+		m.withdrawals = v.signerTable.Applied()
 	}
 	return err
 }

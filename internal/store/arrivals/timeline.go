@@ -29,7 +29,7 @@ const (
 type Point struct {
 	End         blocklog.Position // after the last claim, or 0 if there is none
 	Stamp       uint32            // of that claim, which tells this log from any other
-	Withdrawals uint64            // how many revocations and voids were heeded
+	Withdrawals uint64            // how many revocations and voids were applied
 }
 
 // entry says that the store went from the Point of the entry before to this one's between two times, in microseconds.

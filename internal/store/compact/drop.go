@@ -15,7 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Spare takes out of a doomed set whatever the claims of a moment need, and the awaited, which are held parents of
+// Spare takes out of a doomed set whatever the claims of a snapshot need, and the awaited, which are held parents of
 // blocks in the pool. No claim that stays may then cite a doomed one. If ctx ends first, a later call carries on.
 type Spare = func(ctx context.Context, now tally.Pinned, awaited []uint64) error
 
@@ -45,7 +45,7 @@ var errPrepared, errEnded = errors.New("another drop is prepared"), errors.New("
 
 // Prepare makes ready to drop some held claims, none of them a retraction that withdraws anything. The set stays the caller's,
 // who may take claims out of it within spare and between calls. There is one Drop at a time, so end it with Commit or Abandon.
-// The mere copies in the pool that are old await nothing: their claims may have been accepted elsewhere, and have expired.
+// The cached copies in the pool that are old await nothing: their claims may have been accepted elsewhere, and have expired.
 func (c *Compactor) Prepare(ctx context.Context, doomed *seqset.Set, old func(clock uint64) bool, spare Spare) (*Drop, error) {
 	d := &Drop{c: c, doomed: doomed, old: old, spare: spare}
 	c.mu.Lock()
@@ -87,7 +87,7 @@ func (d *Drop) prepare(ctx context.Context) error {
 	return d.CatchUp(ctx)
 }
 
-// ask has the caller spare what a moment needs.
+// ask has the caller spare what a snapshot needs.
 func (d *Drop) ask(ctx context.Context, p tally.Pinned) error {
 	d.c.mu.Lock()
 	ids := slices.Clip(d.c.awaited)
@@ -119,7 +119,7 @@ func (d *Drop) TakeLacked() (ids []claim.ID) {
 	return ids
 }
 
-// follow brings the plans up to a moment. It leaves repairs to be made.
+// follow brings the plans up to a snapshot. It leaves repairs to be made.
 func (d *Drop) follow(ctx context.Context, p tally.Pinned) error {
 	if err := d.ask(ctx, p); err != nil {
 		return err

@@ -14,8 +14,8 @@ type Waiting struct {
 	Copy   bool
 }
 
-// Mere reports whether it loses its hold on its parents once it is old: it is a copy, and no retraction.
-func (w *Waiting) Mere() bool { return w.Copy && w.Claim.Kind != claim.Retract }
+// Cached reports whether it loses its hold on its parents once it is old: it is a copy, and no retraction.
+func (w *Waiting) Cached() bool { return w.Copy && w.Claim.Kind != claim.Retract }
 
 // Find returns the block with an id, or nil.
 func (p *Pool) Find(id *claim.ID) (*Waiting, error) {

@@ -39,7 +39,7 @@ type folded struct {
 	gaps []reconcile.Window
 }
 
-// source implements reconcile.Source for one moment of a store.
+// source implements reconcile.Source for one snapshot of a store.
 type source struct {
 	folded
 	ledger ledger.State

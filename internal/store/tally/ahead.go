@@ -40,8 +40,8 @@ type reading struct {
 // leastLooked is the fewest entries whose misses overlap enough to pay for the passes.
 const leastLooked = 4
 
-// Look prepares verified entries for Apply, from any earlier moment of the store. Their
-// Seq is not set yet, and a parent that is not accepted at that moment is ledger.Unknown.
+// Look prepares verified entries for Apply, from any earlier snapshot of the store. Their
+// Seq is not set yet, and a parent that is not accepted at that snapshot is ledger.Unknown.
 func (a *Ahead) Look(p Pinned, entries []*Entry) error {
 	if len(entries) < leastLooked {
 		return nil

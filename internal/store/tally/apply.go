@@ -215,7 +215,7 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 		e.read.filing = w.filing
 	}
 	r.link = uint64(e.read.filing.topic())
-	w.postBirth(Birth{s.Clock, e.finding.start(), r.Seq})
+	w.postSortKey(SortKey{s.Clock, e.finding.start(), r.Seq})
 	w.findingCount++
 	if e.Claim.SameAs != "" {
 		w.fileLink(r, &s)
@@ -247,11 +247,11 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if err := s.follow(before, r.Origins, w.union); err != nil {
 		return err
 	}
-	if err := w.heedRun(r.Finding, &h, before, s); err != nil {
+	if err := w.applyRun(r.Finding, &h, before, s); err != nil {
 		return err
 	}
-	w.heedKeys(r, &h, before, s)
-	w.heedAge(r.Finding, &h, before, s)
+	w.applyKeys(r, &h, before, s)
+	w.updateEldest(r.Finding, &h, before, s)
 	r.note, h.LastStep = w.appendStep(r.Finding, s), r.Seq
 	w.postLevels(r.Finding, h.Eldest, &before.Sum, &s.Sum)
 	if h.Claims == 1 {
@@ -261,7 +261,7 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if w.entry.Claim.SameAs != "" {
 		w.fileLink(r, s)
 	} else if r.Role == counting.Retraction {
-		return w.heedRetractedLink(r, h.Topic)
+		return w.applyRetractedLink(r, h.Topic)
 	}
 	return nil
 }

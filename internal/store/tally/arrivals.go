@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// Arrival says that so many revocations and voids were first heeded when there were so many claims.
+// Arrival says that so many revocations and voids were first applied when there were so many claims.
 type Arrival struct{ Withdrawals, Claims uint64 }
 
 // Arrivals places among the claims the records that have come since the store was opened. It is safe for concurrent use.
@@ -26,7 +26,7 @@ func (a *Arrivals) add(next Arrival) {
 	a.list = append(a.list, next)
 }
 
-// After returns the next Arrival after so many withdrawals, which must be fewer than a State heeds.
+// After returns the next Arrival after so many withdrawals, which must be fewer than a State applies.
 // Unless it is exact, the records came before the store was opened, and at any place up to its Claims.
 func (a *Arrivals) After(withdrawals uint64) (next Arrival, exact bool) {
 	a.mu.Lock()

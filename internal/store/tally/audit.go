@@ -35,7 +35,7 @@ type Auditor struct {
 	id claim.ID // of the claim in hand
 }
 
-// Auditor returns one that reads the index's last moment.
+// Auditor returns one that reads the index's last snapshot.
 func (a *Audit) Auditor(p Pinned) *Auditor {
 	return &Auditor{Audit: a, w: &Writer{Index: Read(p), signers: signerTable{Signing: p.State.Signing}}}
 }
@@ -75,10 +75,10 @@ func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 		return nil
 	}
 	head, err := a.w.Head(r.Finding)
-	if err != nil || head.Speaker != seq {
+	if err != nil || head.Representative != seq {
 		return err
 	}
-	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCards(r.Finding, head, h), a.checkBirth(r.Finding, head, h), a.checkRuns(r.Finding, head))
+	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCoveringEntries(r.Finding, head, h), a.checkSortKey(r.Finding, head, h), a.checkRuns(r.Finding, head))
 }
 
 // checkRuns checks that no two enrolments share a run in a finding whose sum says so.
@@ -104,37 +104,37 @@ func (a *Auditor) checkRuns(finding uint64, head Head) (err error) {
 	return cmp.Or(err, listErr)
 }
 
-// checkBirth holds a finding's birth against its claims and the table of births.
-func (a *Auditor) checkBirth(finding uint64, head Head, speaker *ledger.Held) error {
+// checkSortKey holds a finding's sort key against its claims and the table of sort keys.
+func (a *Auditor) checkSortKey(finding uint64, head Head, representative *ledger.Held) error {
 	eldest, eldestErr := a.w.eldestOf(finding, new(seqset.Set))
-	clock, err := a.w.BornAt(finding, &head, math.MaxUint64)
-	want := Birth{eldest.Clock, keptOf(StartOf(new(speaker.Finding()))), finding}
-	_, listed, getErr := a.w.births.Get(want.appendKey(nil), nil)
+	clock, err := a.w.SortClockAt(finding, &head, math.MaxUint64)
+	want := SortKey{eldest.Clock, keptOf(StartOf(new(representative.Finding()))), finding}
+	_, listed, getErr := a.w.sortKeys.Get(want.appendKey(nil), nil)
 	err = cmp.Or(eldestErr, err, getErr)
 	a.expect(listed && clock == want.Clock && cmp.Or(head.Start, want.Start) == want.Start || err != nil, "its finding is not listed by its oldest claim")
 	return err
 }
 
-// checkCards holds a finding's cards against its head, its steps and a claim that states it.
-func (a *Auditor) checkCards(finding uint64, head Head, speaker *ledger.Held) error {
-	var card Card
-	subject, _ := speaker.Pair()
-	err := a.w.EachCard(Filed(subject), finding, 1, nil, func(c *Card) bool { card = *c; return false })
+// checkCoveringEntries holds a finding's covering entries against its head, its steps and a claim that states it.
+func (a *Auditor) checkCoveringEntries(finding uint64, head Head, representative *ledger.Held) error {
+	var coveringEntry CoveringEntry
+	subject, _ := representative.Pair()
+	err := a.w.EachCoveringEntry(Filed(subject), finding, 1, nil, func(c *CoveringEntry) bool { coveringEntry = *c; return false })
 	if err != nil {
 		return err
 	}
-	spoken := card.Verdict == "" || card.Subject == speaker.Subject && card.Verdict == speaker.Verdict
-	a.expect(card.Finding == finding && spoken && card.Tag == TagOf(speaker.Verdict), "its finding is not filed under its subject")
+	spoken := coveringEntry.Verdict == "" || coveringEntry.Subject == representative.Subject && coveringEntry.Verdict == representative.Verdict
+	a.expect(coveringEntry.Finding == finding && spoken && coveringEntry.Tag == TagOf(representative.Verdict), "its finding is not filed under its subject")
 	if head.Thinned() {
-		a.expect(!card.Whole, "its finding's cards hide that it has lost claims")
+		a.expect(!coveringEntry.Whole, "its finding's cards hide that it has lost claims")
 		return nil
 	}
 	head.Last, head.Eldest, head.Start, head.Keyed = finding, Eldest{}, 0, 0
 	if head.Claims == 1 {
-		head.Topic = card.Head.Topic
+		head.Topic = coveringEntry.Head.Topic
 	}
-	a.expect(card.Head == head && card.Whole, "its finding's cards differ from its head")
-	listErr := a.w.EachStep(finding, &card.Head, card.Step, int(card.Step.Steps), func(s *Step) bool {
+	a.expect(coveringEntry.Head == head && coveringEntry.Whole, "its finding's cards differ from its head")
+	listErr := a.w.EachStep(finding, &coveringEntry.Head, coveringEntry.Step, int(coveringEntry.Step.Steps), func(s *Step) bool {
 		var kept Step
 		kept, err = a.w.Step(s.Seq)
 		kept.topic = s.topic
@@ -271,7 +271,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 
 // checkFinding works a finding's head out again from its claims.
 func (a *Auditor) checkFinding(finding uint64, kept Head) (err error) {
-	want := Head{LastStep: finding, Speaker: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start, Keyed: kept.Keyed}
+	want := Head{LastStep: finding, Representative: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start, Keyed: kept.Keyed}
 	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq

@@ -19,14 +19,14 @@ type descent struct {
 // descentOf needs the row's Summary. It reads nothing for most derivations, whose roots are of too many enrolments.
 func (w *Writer) descentOf(r *Row, parents []Row) (d descent, err error) {
 	d.role = counting.Borrowed
-	census := &w.signers.Census
-	if int(r.Origins.Size) > census.MostKeys() {
+	signerTable := &w.signers.SignerTable
+	if int(r.Origins.Size) > signerTable.MostKeys() {
 		return d, nil
 	}
-	group := census.NewGroup()
+	group := signerTable.NewGroup()
 	if enrolment, one := r.Origins.Only(); one && enrolment == r.Signer {
 		d.role = counting.Own
-	} else if one && !census.Special(enrolment) && !census.Special(r.Signer) {
+	} else if one && !signerTable.Special(enrolment) && !signerTable.Special(r.Signer) {
 		group.Several = true
 	} else if err := w.Graph.EachMember(r.Origins, group.Add); err != nil || group.Several {
 		return d, err

@@ -11,8 +11,8 @@ import (
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
-// A finding that loses all its claims needs no repair: it is dead once its Speaker
-// is dropped. One that loses only some is thinned. Its head gets a Speaker that
+// A finding that loses all its claims needs no repair: it is dead once its Representative
+// is dropped. One that loses only some is thinned. Its head gets a Representative that
 // stays, and each run of survivors gets a mark at its end, since no link leads there
 // any more. Its sums no longer tell its numbers, so readers go over its claims.
 //
@@ -24,7 +24,7 @@ type DropPlan struct {
 	followed uint64      // the claims that it allows for
 	dead     *seqset.Set // findings
 	doomed   *seqset.Set // claims; its owner may take some out
-	reborn   []uint64    // the thinned findings whose Eldest was doomed
+	raised   []uint64    // the thinned findings whose Eldest was doomed
 	// The repairs that have been found and not yet made.
 	marks []mark
 	thin  []thinning
@@ -35,7 +35,7 @@ const repairsInBatch = 64 << 10
 
 type mark struct{ finding, seq uint64 }
 
-type thinning struct{ finding, speaker uint64 }
+type thinning struct{ finding, representative uint64 }
 
 // PlanDrop works out the repairs, and has them made a batch at a time. The doomed must include every
 // held claim that cites one of them, and no retraction that withdraws anything.
@@ -162,12 +162,12 @@ func (w *Writer) thin(p *DropPlan, t thinning) error {
 			return err
 		}
 		h.Topic = Topic(first.link)
-		w.voidCards(t.finding, &h)
+		w.voidCoveringEntries(t.finding, &h)
 	}
 	if h.LastStep != t.finding && p.doomed.Contains(h.Eldest.Seq) {
-		p.reborn = append(p.reborn, t.finding)
+		p.raised = append(p.raised, t.finding)
 	}
-	h.Speaker, h.Floor = t.speaker, w.Claims()
+	h.Representative, h.Floor = t.representative, w.Claims()
 	w.putHead(t.finding, &h, &index.Hint{})
 	return nil
 }
@@ -210,8 +210,8 @@ func (w *Writer) lastStep(finding uint64, h *Head) (s Step, err error) {
 // Drop makes the last repairs, in the turn in which the ledger drops the doomed. The plan must be up to date.
 func (w *Writer) Drop(p *DropPlan) error {
 	err := w.Repair(p, math.MaxInt)
-	for i := 0; i < len(p.reborn) && err == nil; i++ {
-		err = w.rebirth(p.reborn[i], p.doomed)
+	for i := 0; i < len(p.raised) && err == nil; i++ {
+		err = w.raiseSortKey(p.raised[i], p.doomed)
 	}
 	w.findingCount -= p.dead.Len()
 	return err

@@ -54,7 +54,7 @@ func findingIn(value []byte) uint64 {
 }
 
 // EachFindingFrom calls fn, in order, for the living findings whose ids start with some bytes or above, until
-// it returns false. It heeds and gives only the first KeptOfFinding bytes.
+// it returns false. It compares and gives only the first KeptOfFinding bytes.
 func (ix *Index) EachFindingFrom(start []byte, fn func(start []byte, finding uint64) bool) (err error) {
 	scanErr := ix.findings.Scan(start[:min(len(start), KeptOfFinding)], nil, func(key, value []byte) bool {
 		finding := findingIn(value)
@@ -67,12 +67,12 @@ func (ix *Index) EachFindingFrom(start []byte, fn func(start []byte, finding uin
 type Head struct {
 	Claims, Relays uint64 // dropped ones too
 	Last, LastStep uint64 // seqs
-	// Speaker is one of its observations or derivations, which is held as long as any of its claims is.
-	Speaker uint64
+	// Representative is one of its observations or derivations, which is held as long as any of its claims is.
+	Representative uint64
 	// Floor is 0, or the seq below which some of its claims may have been dropped.
 	Floor uint64
 	Topic Topic // left 0 while it has one claim
-	// Eldest is left 0 while it has one step, and Start, which is what the births table keeps of it, while it has one observation or derivation.
+	// Eldest is left 0 while it has one step, and Start, which is what its SortKey keeps of it, while it has one observation or derivation.
 	Eldest Eldest
 	Start  uint64
 	// Keyed is 0, or above the clock of each of its observations that has a key. It is left 0 while it has one step.
@@ -110,7 +110,7 @@ func (ix *Index) parseHead(finding uint64, value []byte, found bool) (Head, erro
 	}
 	h := Head{
 		Topic: topicIn(value), Claims: 1 + n[0] + n[1], Relays: n[1], Last: finding + n[2], LastStep: finding,
-		Start: n[4] << unkeptOfStart, Speaker: finding + n[7], Floor: n[8], Keyed: n[10],
+		Start: n[4] << unkeptOfStart, Representative: finding + n[7], Floor: n[8], Keyed: n[10],
 	}
 	if n[3] != 0 {
 		h.LastStep, h.Eldest = h.Last+1-n[3], Eldest{finding + n[6], ix.base.clock(n[5]), n[9]}
@@ -119,14 +119,14 @@ func (ix *Index) parseHead(finding uint64, value []byte, found bool) (Head, erro
 }
 
 func firstHead(finding uint64) Head {
-	return Head{Claims: 1, Last: finding, LastStep: finding, Speaker: finding}
+	return Head{Claims: 1, Last: finding, LastStep: finding, Representative: finding}
 }
 
 func (w *Writer) putHead(finding uint64, h *Head, hint *index.Hint) {
 	several := bit(h.LastStep != finding) // steps
 	w.scratch = appendSparse(h.Topic.append(seqKey(w.scratch[:0], finding)),
 		h.Claims-h.Relays-1, h.Relays, h.Last-finding, several*(h.Last+1-h.LastStep), h.Start>>unkeptOfStart,
-		several*w.base.short(h.Eldest.Clock), several*(h.Eldest.Seq-finding), h.Speaker-finding, h.Floor, h.Eldest.Since, h.Keyed,
+		several*w.base.short(h.Eldest.Clock), several*(h.Eldest.Seq-finding), h.Representative-finding, h.Floor, h.Eldest.Since, h.Keyed,
 	)
 	w.heads.PutHinted(w.scratch[:8], w.scratch[8:], hint)
 }
@@ -138,7 +138,7 @@ func (ix *Index) lives(finding uint64, err *error) bool {
 	}
 	h, headErr := ix.Head(finding)
 	*err = cmp.Or(*err, headErr)
-	return !ix.held.WasDropped(h.Speaker)
+	return !ix.held.WasDropped(h.Representative)
 }
 
 // Each claim links to the one before it in its finding, and every markEvery-th is
@@ -156,7 +156,7 @@ func (w *Writer) join(r *Row, h *Head, s *Step) {
 		w.post(listOfMarks, r.Finding, r.Seq, nil)
 	}
 	w.putHead(r.Finding, h, w.entry.read.headHint(r.Finding))
-	w.putCard(r, h, s)
+	w.putCoveringEntry(r, h, s)
 	w.postTag(r, h)
 }
 

@@ -11,19 +11,19 @@
 //
 // Words used here and in package query:
 //
-//	row       the fixed-size facts of one claim; its note has the rest
-//	step      a claim that can change its finding's count, stored with the Sum of the steps so far
-//	extras    two more numbers of a step whose block has version 6
-//	conclusion  a derivation from its origin's own roots; its trace says roughly which findings they are in
-//	head      the part of a finding that changes: its last claim, its last step, its totals
-//	card      a copy of a head or a step, kept with the others of its subject
-//	speaker   a held claim from which a finding's subject and verdict can be read
-//	thinned   of a finding: some of its claims have been dropped, so its sums cannot be trusted
-//	level     a size class of origin sets, by which findings are listed
-//	Falling   a list of findings, by falling seq
-//	birth     a finding's place in the order that callers see
-//	stage     a finding as it was at some seq
-//	dossier   a finding's steps in a reader's memory, for when the Sum does not give the count
+//	row             the fixed-size facts of one claim; its note has the rest
+//	step            a claim that can change its finding's count, stored with the Sum of the steps so far
+//	extras          two more numbers of a step whose block has version 6
+//	conclusion      a derivation from its origin's own roots; its trace says roughly which findings they are in
+//	head            the part of a finding that changes: its last claim, its last step, its totals
+//	covering entry  a copy of a head or a step, kept with the others of its subject
+//	representative  a held claim from which a finding's subject and verdict can be read
+//	thinned         of a finding: some of its claims have been dropped, so its sums cannot be trusted
+//	level           a size class of origin sets, by which findings are listed
+//	Falling         a list of findings, by falling seq
+//	sort key        a finding's place in the order that callers see
+//	stage           a finding as it was at some seq
+//	step cache      a finding's steps in a reader's memory, for when the Sum does not give the count
 package tally
 
 import (
@@ -42,7 +42,7 @@ const Version = 17
 var (
 	Tables = []index.TableSpec{
 		{Name: "findings", Lookups: true}, {Name: "heads", Lookups: true}, {Name: "catalogue", Lookups: true},
-		{Name: "subjects", Group: topicOfFirstCard}, {Name: "cards", Group: topicOfCard, Trim: trimCard}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
+		{Name: "subjects", Group: topicOfFirstCoveringEntry}, {Name: "cards", Group: topicOfCoveringEntry, Trim: trimCoveringEntry}, {Name: "postings"}, {Name: "retractions", Group: signerInFinding},
 		{Name: "births"}, {Name: "runs", Lookups: true}, {Name: "filters"}, {Name: "links", Group: listOfLinkKey},
 	}
 	Columns = []index.ColumnSpec{
@@ -57,28 +57,28 @@ type Parts interface {
 	Column(name string) *index.Column
 }
 
-// Pinned is a store at one moment.
+// Pinned is a store at one snapshot.
 type Pinned struct {
 	Ledger ledger.State
 	Index  *index.Snapshot
 	State  *State
-	// Stale is closed once there is a later moment, or the store is out of service.
+	// Stale is closed once there is a later snapshot, or the store is out of service.
 	Stale <-chan struct{}
 }
 
 // Index reads the tables and columns.
 type Index struct {
-	findings    *index.Table // findingKey → finding
-	heads       *index.Table // finding → Head, once it has a second claim
-	catalogue   *index.Table // the finding that a Block is known by → the Block
-	filters     *index.Table // see filters.go
-	subjects    *index.Table // subjectKey → the first card
-	cards       *index.Table // cardKey → a later card
-	postings    *index.Table // postingKey
-	retractions *index.Table // see retractions.go
-	links       *index.Table // see links.go
-	births      *index.Table // a Birth
-	runs        *index.Table // a finding and a run's hash → the enrolment that first had it
+	findings        *index.Table // findingKey → finding
+	heads           *index.Table // finding → Head, once it has a second claim
+	catalogue       *index.Table // the finding that a Block is known by → the Block
+	filters         *index.Table // see filters.go
+	subjects        *index.Table // subjectKey → the first covering entry
+	coveringEntries *index.Table // coveringEntryKey → a later covering entry
+	postings        *index.Table // postingKey
+	retractions     *index.Table // see retractions.go
+	links           *index.Table // see links.go
+	sortKeys        *index.Table // a SortKey
+	runs            *index.Table // a finding and a run's hash → the enrolment that first had it
 
 	rows  *index.Column // a Row for each seq
 	notes *index.Column // what does not fit in a Row
@@ -94,7 +94,7 @@ type unposted struct {
 	tail openBlock // the catalogue's last
 	page []uint32  // the signer of each claim in the last page
 
-	rebornBelow    uint64 // no drop has raised the birth of this finding or a later one
+	raisedBelow    uint64 // no drop has raised the sort key of this finding or a later one
 	retractedBelow uint64 // no retraction has this seq or a higher one
 	linkedBelow    uint64 // nor any step of a link that may hold
 	salt           salt
@@ -102,14 +102,14 @@ type unposted struct {
 	codec          codec
 }
 
-// Read returns the Index of a moment. It is safe for concurrent use.
+// Read returns the Index of a snapshot. It is safe for concurrent use.
 func Read(p Pinned) Index { return indexOf(p.Index, p.State.unposted, p.Ledger.Tip) }
 
 func indexOf(parts Parts, newest unposted, held *ledger.Tip) Index {
 	return Index{
 		findings: parts.Table("findings"), heads: parts.Table("heads"), catalogue: parts.Table("catalogue"),
-		subjects: parts.Table("subjects"), cards: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
-		births: parts.Table("births"), runs: parts.Table("runs"), filters: parts.Table("filters"), links: parts.Table("links"),
+		subjects: parts.Table("subjects"), coveringEntries: parts.Table("cards"), postings: parts.Table("postings"), retractions: parts.Table("retractions"),
+		sortKeys: parts.Table("births"), runs: parts.Table("runs"), filters: parts.Table("filters"), links: parts.Table("links"),
 		rows: parts.Column("rows"), notes: parts.Column("notes"), tags: parts.Column("tags"),
 		Graph: *lineage.NewGraph(parts.Column("lineage")), unposted: newest, held: held,
 	}

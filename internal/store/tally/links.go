@@ -50,10 +50,10 @@ func (r *Row) Topic() Topic { return Topic(r.link) }
 
 // fileLink is for an observation with a SameAs, once its step has its Sum.
 func (w *Writer) fileLink(r *Row, s *Step) {
-	census := &w.signers.Census
+	signerTable := &w.signers.SignerTable
 	lesser, greater := w.entry.Claim.Pair()
 	value := append(append([]byte(lesser), endOfSubject), greater...)
-	backed := s.Own.Size > 1 || census.Curator(r.Signer) || census.Name(r.Signer) == "" // whose record may prove it one
+	backed := s.Own.Size > 1 || signerTable.Curator(r.Signer) || signerTable.Name(r.Signer) == "" // whose record may prove it one
 	for _, topic := range []Topic{TopicOfSubject(lesser), TopicOfSubject(greater)} {
 		if r.Starts() {
 			w.links.Put(everyLink.key(topic, r.Finding), value)
@@ -67,8 +67,8 @@ func (w *Writer) fileLink(r *Row, s *Step) {
 	}
 }
 
-// heedRetractedLink is for a Retraction in any finding.
-func (w *Writer) heedRetractedLink(r *Row, topic Topic) error {
+// applyRetractedLink is for a Retraction in any finding.
+func (w *Writer) applyRetractedLink(r *Row, topic Topic) error {
 	if !w.AnyBackedLink() {
 		return nil
 	}

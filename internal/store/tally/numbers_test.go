@@ -40,7 +40,7 @@ func FuzzValuesCauseNoPanic(f *testing.F) {
 		}
 		_, _ = parseOpenBlock(value)
 		_, _ = new(Index).parseHead(1, value, true)
-		_ = new(Card).readFirst(1, "", 2, value)
-		_ = new(Card).readLater(1, 2, value)
+		_ = new(CoveringEntry).readFirst(1, "", 2, value)
+		_ = new(CoveringEntry).readLater(1, 2, value)
 	})
 }

@@ -13,19 +13,19 @@ type listKind byte
 
 const (
 	// These lists rise.
-	listOfMarks       listKind = iota // some of a finding's claims, from which links lead to all the rest
-	listOfSigners                     // the pages in which a group of enrolments has claims
-	listOfConclusions                 // an enrolment's; the value leads to the finding, and has the Trace
-	listOfRetractions                 // all the claims that Shake; the value has the signer, and leads to the finding
-	listOfTags                        // the claims of a large finding: see postTag
-	listOfRebirths                    // the epochs at which a finding's birth has moved; the value has the clock that it had before
-	listOfCitations                   // the sheets in which a bucket of parents has children: see citations.go
-	listOfAbout                       // the claims that are about an id
+	listOfMarks        listKind = iota // some of a finding's claims, from which links lead to all the rest
+	listOfSigners                      // the pages in which a group of enrolments has claims
+	listOfConclusions                  // an enrolment's; the value leads to the finding, and has the Trace
+	listOfRetractions                  // all the claims of which MayAffectOthers is true; the value has the signer, and leads to the finding
+	listOfTags                         // the claims of a large finding: see postTag
+	listOfSortKeyMoves                 // the epochs at which a finding's sort key has moved; the value has the clock that it had before
+	listOfCitations                    // the sheets in which a bucket of parents has children: see citations.go
+	listOfAbout                        // the claims that are about an id
 
 	// These fall.
 	listOfBlocks     // the catalogue's blocks
 	listOfVerdict    // those that have a verdictNumber
-	listOfOwnSize    // the findings whose Own has reached a size; the value may bound the birth
+	listOfOwnSize    // the findings whose Own has reached a size; the value may bound the sort key
 	listOfCitedLevel // the findings whose Cited has, after their first claim
 	listOfFirstLevel // the blocks with findings whose Cited had with their first claim; the value lists them
 )
@@ -101,11 +101,11 @@ type Falling func(from uint64, fn func(finding uint64) bool) error
 
 // Reaching lists every finding that could have such a count and cited.
 func (ix *Index) Reaching(count, cited int) Falling {
-	return ix.ReachingWithBounds(count, cited, func(Birth) {})
+	return ix.ReachingWithBounds(count, cited, func(SortKey) {})
 }
 
-// ReachingWithBounds is Reaching. Just before it lists a finding, it may give note a Clock that none of that finding's births exceeds.
-func (ix *Index) ReachingWithBounds(count, cited int, note func(Birth)) Falling {
+// ReachingWithBounds is Reaching. Just before it lists a finding, it may give note a Clock that none of that finding's sort keys exceeds.
+func (ix *Index) ReachingWithBounds(count, cited int, note func(SortKey)) Falling {
 	switch {
 	case Level(count) > 0:
 		return ix.posted(listOfOwnSize, count, note)
@@ -115,11 +115,11 @@ func (ix *Index) ReachingWithBounds(count, cited int, note func(Birth)) Falling 
 	return ix.All()
 }
 
-func (ix *Index) posted(kind listKind, level int, note func(Birth)) Falling {
+func (ix *Index) posted(kind listKind, level int, note func(SortKey)) Falling {
 	return func(from uint64, fn func(uint64) bool) error {
 		return ix.eachPosting(kind, uint64(level), from, func(finding uint64, value []byte) bool {
 			if clock, known := ix.boundIn(finding, value); known {
-				note(Birth{Clock: clock, Finding: finding})
+				note(SortKey{Clock: clock, Finding: finding})
 			}
 			return fn(finding)
 		})

@@ -99,12 +99,12 @@ type Bars struct {
 // Any reports whether there is a retraction.
 func (b *Bars) Any() bool { return b.ByID != Bar{} || b.Timed != Bar{} }
 
-// Bars returns those of the retractions that are below a seq, and that a census honours.
-func (ix *Index) Bars(state *State, census *counting.Census, origin string, finding, end uint64) (bars Bars, err error) {
-	heeded := func(c *counting.Claim) bool { return c.Seq < end && census.Honours(c) }
+// Bars returns those of the retractions that are below a seq, and that a signer table honours.
+func (ix *Index) Bars(state *State, signerTable *counting.SignerTable, origin string, finding, end uint64) (bars Bars, err error) {
+	applied := func(c *counting.Claim) bool { return c.Seq < end && signerTable.Honours(c) }
 	latest := func(on shelf, latest *Bar) error {
 		return ix.eachRetraction(state, on, origin, finding, func(b Bar, c *counting.Claim) bool {
-			if !heeded(c) {
+			if !applied(c) {
 				return true
 			}
 			latest.raise(b)
@@ -116,7 +116,7 @@ func (ix *Index) Bars(state *State, census *counting.Census, origin string, find
 	}
 	bars.Named = map[uint64]Bar{}
 	return bars, ix.eachRetraction(state, naming, origin, finding, func(b Bar, c *counting.Claim) bool {
-		if heeded(c) {
+		if applied(c) {
 			b.raise(bars.Named[c.Parent])
 			bars.Named[c.Parent] = b
 		}
@@ -136,7 +136,7 @@ func (ix *Index) RetractionTimes(state *State, origin string, finding, from uint
 	return times, err
 }
 
-// Retraction is one of an observation or a derivation, or another claim that Shakes.
+// Retraction is one of an observation or a derivation, or another claim of which MayAffectOthers is true.
 type Retraction struct {
 	Seq, Finding uint64
 	Signer       uint32

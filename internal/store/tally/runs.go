@@ -11,8 +11,8 @@ import (
 // Most runs are reported once, and then change no count. The runs table tells the writer when one is reported
 // by a second enrolment, and only from then on must readers go over the finding. Runs with one hash pass for one.
 
-// heedRun sets Shared in the step that follows another, if its run is another enrolment's too.
-func (w *Writer) heedRun(finding uint64, h *Head, before, s *Step) (err error) {
+// applyRun sets Shared in the step that follows another, if its run is another enrolment's too.
+func (w *Writer) applyRun(finding uint64, h *Head, before, s *Step) (err error) {
 	if s.Shared || h.Thinned() {
 		return nil
 	}
@@ -57,14 +57,14 @@ func (ix *Index) MayHaveRun(finding uint64, h *Head, last *Step, run string) (bo
 	return found, err
 }
 
-// heedKeys marks a statement that comes after an observation which may be its origin's later repeat of it.
+// applyKeys marks a statement that comes after an observation which may be its origin's later repeat of it.
 // If the statement is voided or retracted already, its coming withdraws that.
-func (w *Writer) heedKeys(r *Row, h *Head, before, s *Step) {
+func (w *Writer) applyKeys(r *Row, h *Head, before, s *Step) {
 	if h.LastStep == r.Finding {
 		h.noteKey(before)
 	}
 	named := s.KeyRef != 0 || s.Observes() && s.Text != 0
-	stranger := s.Own.Size > before.Own.Size && !w.signers.Census.Special(s.Enrolment)
+	stranger := s.Own.Size > before.Own.Size && !w.signers.SignerTable.Special(s.Enrolment)
 	if named && !stranger && s.Clock < h.Keyed {
 		r.spends = true
 		w.postShaking(r.Finding, &s.Claim)

@@ -27,8 +27,8 @@ type State struct {
 
 // Signing is what is known of the enrolments that have signed a claim.
 type Signing struct {
-	Census counting.Census
-	// Edition changes whenever the Census comes to say something else of an enrolment that it had.
+	SignerTable counting.SignerTable
+	// Edition changes whenever the SignerTable comes to say something else of an enrolment that it had.
 	Edition uint64
 	// Unknown counts the enrolments whose record has yet to arrive, as after records were lost.
 	Unknown uint64
@@ -57,16 +57,16 @@ func (s *Signing) HasRetracted(origin string) bool { return s.retractorsOf(origi
 // AnyRetracted reports whether any retraction or resolve may be held.
 func (s *Signing) AnyRetracted() bool { return len(s.retracted) > 0 }
 
-// MayHaveWithdrawn is false if, under a census, nothing of an enrolment's origin can be retracted, voided or revoked.
-func (s *Signing) MayHaveWithdrawn(census *counting.Census, enrolment uint32) bool {
-	return census.Special(enrolment) || s.retracted.Has(enrolment)
+// MayHaveWithdrawn is false if, under a signer table, nothing of an enrolment's origin can be retracted, voided or revoked.
+func (s *Signing) MayHaveWithdrawn(signerTable *counting.SignerTable, enrolment uint32) bool {
+	return signerTable.Special(enrolment) || s.retracted.Has(enrolment)
 }
 
-// CensusOf returns what other records would say of the same enrolments.
-func (s *Signing) CensusOf(records Records) counting.Census {
+// SignerTableOf returns what other records would say of the same enrolments.
+func (s *Signing) SignerTableOf(records Records) counting.SignerTable {
 	t := signerTable{Signing: Signing{ids: s.ids}, records: records}
 	t.refresh()
-	return t.Census
+	return t.SignerTable
 }
 
 // signerTable numbers enrolments in the order in which their first claims were
@@ -100,7 +100,7 @@ func (t *signerTable) refresh() {
 	for _, id := range t.ids {
 		t.enter(id)
 	}
-	t.Census, t.retractors = t.enroller.Census(), new(sync.Map)
+	t.SignerTable, t.retractors = t.enroller.SignerTable(), new(sync.Map)
 	for n := range t.retracted.All() {
 		t.addRetractor(n)
 	}
@@ -113,12 +113,12 @@ func (t *signerTable) enter(id claim.EnrolmentID) {
 	t.Unknown += bit(!known)
 }
 
-// stale reports whether records have arrived that the Census should heed.
+// stale reports whether records have arrived that the SignerTable should apply.
 func (t *signerTable) stale() bool {
-	if t.Census.Heeded() != t.records.Withdrawals() {
+	if t.SignerTable.Applied() != t.records.Withdrawals() {
 		return true
 	}
-	return t.Unknown > 0 && slices.ContainsFunc(t.Census.Enrolments(""), func(n uint32) bool {
+	return t.Unknown > 0 && slices.ContainsFunc(t.SignerTable.Enrolments(""), func(n uint32) bool {
 		_, known := t.records.Signer(t.ids[n])
 		return known
 	})
@@ -149,7 +149,7 @@ func (t *signerTable) numberOf(id claim.EnrolmentID) uint32 {
 		t.numbers[id], t.ids = n, append(t.ids, id)
 		t.column.Append(t.ids[n][:])
 		t.enter(id)
-		t.Census = t.enroller.Census()
+		t.SignerTable = t.enroller.SignerTable()
 	}
 	return n
 }
@@ -164,7 +164,7 @@ func (t *signerTable) retracts(n uint32) {
 }
 
 func (t *signerTable) addRetractor(n uint32) {
-	origin := t.Census.Name(n)
+	origin := t.SignerTable.Name(n)
 	t.retractors.Store(origin, append(slices.Clip(t.retractorsOf(origin)), n))
 }
 

@@ -26,7 +26,7 @@ type Sum struct {
 	// Own is the enrolments with a claim that can stand, and Cited those at or beneath any claim.
 	Own, Cited lineage.Origins
 	// First and Last are the earliest and latest claims that can stand.
-	First, Last Moment
+	First, Last Timestamp
 	// Grown is the seq of the latest step that added to Own, or else of the first step.
 	Grown uint64
 	// Whether claims that can stand may share a run with those of another enrolment, and whether any is a conclusion.
@@ -35,8 +35,8 @@ type Sum struct {
 	Irregular bool
 }
 
-// Moment is when a claim was made, and by which enrolment.
-type Moment struct {
+// Timestamp is when a claim was made, and by which enrolment.
+type Timestamp struct {
 	At uint64
 	By uint32
 }
@@ -45,7 +45,7 @@ type Moment struct {
 func (s *Step) start(origins lineage.Origins) {
 	s.Sum = Sum{Steps: 1, Cited: origins, Grown: s.Seq}
 	if s.Role == counting.Own {
-		now := Moment{s.At, s.Enrolment}
+		now := Timestamp{s.At, s.Enrolment}
 		s.Own, s.First, s.Last = lineage.One(s.Enrolment), now, now
 	}
 	s.flag()
@@ -130,7 +130,7 @@ func (s *Step) follow(before *Step, origins lineage.Origins, union func(a, b lin
 	if s.Own.Size > before.Own.Size {
 		s.Grown = s.Seq
 	}
-	now := Moment{s.At, s.Enrolment}
+	now := Timestamp{s.At, s.Enrolment}
 	if before.Own.Size == 0 || now.At < s.First.At {
 		s.First = now
 	}
@@ -171,7 +171,7 @@ func (s *Step) appendOwn(n []uint64) []uint64 {
 
 // appendSum appends those of a later step's Sum. Whatever is usual is 0.
 func (s *Step) appendSum(n []uint64, finding uint64) []uint64 {
-	now, first, last, grown := Moment{s.At, s.Enrolment}, s.First, s.Last, uint64(0)
+	now, first, last, grown := Timestamp{s.At, s.Enrolment}, s.First, s.Last, uint64(0)
 	if s.Own.Size == 0 {
 		first = now
 	}
@@ -219,7 +219,7 @@ func (s *Step) setSum(finding uint64, n []uint64) {
 	s.Previous = backTo(finding, s.Seq, n[0])
 	s.Sum = Sum{
 		Grown: s.Seq, Steps: n[2]>>4 + 2, Conclusions: n[2]&4 != 0, Shared: n[2]&2 != 0, Irregular: n[2]&1 != 0,
-		First: Moment{s.At - unzigzag(n[3]), s.Enrolment ^ uint32(n[4])}, Last: Moment{s.At - unzigzag(n[5]), s.Enrolment ^ uint32(n[6])},
+		First: Timestamp{s.At - unzigzag(n[3]), s.Enrolment ^ uint32(n[4])}, Last: Timestamp{s.At - unzigzag(n[5]), s.Enrolment ^ uint32(n[6])},
 	}
 	if n[1] != 0 {
 		s.Grown = backTo(finding, s.Seq, n[1]-1)
@@ -230,7 +230,7 @@ func (s *Step) setSum(finding uint64, n []uint64) {
 	s.Own = originsIn(n[7:], lineage.Two(s.First.By, s.Last.By))
 	s.Cited = originsIn(n[9:], s.Own)
 	if s.Own.Size == 0 {
-		s.First, s.Last = Moment{}, Moment{}
+		s.First, s.Last = Timestamp{}, Timestamp{}
 	}
 }
 

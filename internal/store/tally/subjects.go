@@ -102,7 +102,7 @@ func (f filing) asSigned() bool { return f[topicSize+4] == 1 }
 func (w *Writer) file(f filing, first *Step, c *claim.Claim) error {
 	keyAt := filingHeader + int(binary.LittleEndian.Uint16(f[filingHeader-2:]))
 	key := appendKeyEnd(append(w.scratch[:0], f[keyAt:]...), first.Seq)
-	w.scratch = w.base.appendFirstCard(key, f, first, c)
+	w.scratch = w.base.appendFirstCoveringEntry(key, f, first, c)
 	w.subjects.Put(w.scratch[:len(key)], w.scratch[len(key):])
 	return w.list(first.Seq, f.verdict(), f[filingHeader:keyAt], Level(int(first.Cited.Size)))
 }
@@ -120,8 +120,8 @@ func endOfPrefix(prefix []byte) []byte {
 
 // SubjectEntry is a finding in the table of subjects. It is valid during the call that gives it.
 type SubjectEntry struct {
-	key, card []byte
-	base      timeBase
+	key, coveringEntry []byte
+	base               timeBase
 }
 
 // Finding returns the entry's finding.
@@ -129,7 +129,7 @@ func (e SubjectEntry) Finding() uint64 { return findingOfSubjectKey(e.key) }
 
 // Clone returns an entry that stays valid.
 func (e SubjectEntry) Clone() SubjectEntry {
-	return SubjectEntry{slices.Clone(e.key), slices.Clone(e.card), e.base}
+	return SubjectEntry{slices.Clone(e.key), slices.Clone(e.coveringEntry), e.base}
 }
 
 func (e SubjectEntry) shifted() []byte { return e.key[:max(bytes.IndexByte(e.key, 0), 0)] }
@@ -145,13 +145,13 @@ func (e SubjectEntry) Filed() string { return string(appendUnshifted(nil, e.shif
 // IsZero reports whether this is no entry.
 func (e SubjectEntry) IsZero() bool { return e.key == nil }
 
-// Statement returns a card that has a finding's subject and verdict, if this is its entry and tells them. It is not Whole.
-func (e SubjectEntry) Statement(finding uint64) (c Card) {
+// Statement returns a covering entry that has a finding's subject and verdict, if this is its entry and tells them. It is not Whole.
+func (e SubjectEntry) Statement(finding uint64) (c CoveringEntry) {
 	if e.IsZero() || e.Finding() != finding {
 		return c
 	}
-	if c.readFirst(e.base, e.Filed(), finding, e.card) != nil {
-		return Card{}
+	if c.readFirst(e.base, e.Filed(), finding, e.coveringEntry) != nil {
+		return CoveringEntry{}
 	}
 	c.Whole = false
 	return c

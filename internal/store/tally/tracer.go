@@ -24,11 +24,11 @@ type Tracer struct {
 func (t *Tracer) survey(ix *Index) (err error) {
 	if !t.surveyed {
 		err = ix.eachHead(0, ix.held.Whole, func(finding uint64, h *Head) bool {
-			if !h.Thinned() || ix.held.WasDropped(h.Speaker) {
+			if !h.Thinned() || ix.held.WasDropped(h.Representative) {
 				return true
 			}
 			t.thinned.Add(finding)
-			if h.Speaker != finding {
+			if h.Representative != finding {
 				t.outliving.Add(finding)
 			}
 			if h.Floor >= ix.held.Whole {
@@ -58,10 +58,10 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 	case "subjects":
 		return index.Unless(func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) })
 	case "births":
-		return index.Unless(func(key, _ []byte) bool { return dead(parseBirth(key).Finding) })
+		return index.Unless(func(key, _ []byte) bool { return dead(parseSortKey(key).Finding) })
 	case "cards":
 		return index.Unless(func(key, _ []byte) bool {
-			finding, step := parseCardKey(key)
+			finding, step := parseCoveringEntryKey(key)
 			return ix.held.WasDropped(finding) || step != ofBystander && ix.held.WasDropped(step)
 		})
 	case "links":
@@ -80,7 +80,7 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			switch kind {
 			case listOfMarks, listOfConclusions, listOfRetractions, listOfTags, listOfAbout:
 				return value, !ix.held.WasDropped(seq)
-			case listOfRebirths:
+			case listOfSortKeyMoves:
 				return value, !dead(number)
 			case listOfSigners:
 				rest, lives = appendPlaces(rest[:0], seq, value, ix.held.WasDropped)

@@ -85,7 +85,7 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 		if err != nil {
 			return nil, err
 		}
-		w.findingCount, w.base, w.rebornBelow = n[0], timeBase(n[1]), n[3]
+		w.findingCount, w.base, w.raisedBelow = n[0], timeBase(n[1]), n[3]
 		for i := range w.signers.ids {
 			claims, bytes := n[4+2*i], n[5+2*i]
 			w.Meter.totals = append(w.Meter.totals, Usage{claims >> 1, bytes})
@@ -100,10 +100,10 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 	return w, cmp.Or(w.loadPage(), w.loadCitations(), w.loadLinks())
 }
 
-// Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, rebornBelow, for each
+// Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, raisedBelow, for each
 // enrolment its usage and whether it has retracted, and the catalogue's last shelf and block.
 func (w *Writer) Meta() []byte {
-	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base), uint64(len(w.shelf)), w.rebornBelow)
+	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base), uint64(len(w.shelf)), w.raisedBelow)
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)
 	}
@@ -123,7 +123,7 @@ func (w *Writer) State() State {
 // Look learns which claims have been dropped.
 func (w *Writer) Look() { w.tip = w.ledger.Tip() }
 
-// SignersChanged heeds the records that have arrived, and reports whether State has changed.
+// SignersChanged applies the records that have arrived, and reports whether State has changed.
 func (w *Writer) SignersChanged() bool {
 	stale := w.signers.stale()
 	if stale {
@@ -133,7 +133,7 @@ func (w *Writer) SignersChanged() bool {
 	return stale
 }
 
-func (w *Writer) arrival() Arrival { return Arrival{w.signers.Census.Heeded(), w.Claims()} }
+func (w *Writer) arrival() Arrival { return Arrival{w.signers.SignerTable.Applied(), w.Claims()} }
 
 // Replayed says that all so far is from before the store was opened, so that it is not known when any of it came.
 func (w *Writer) Replayed() {

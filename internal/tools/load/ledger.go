@@ -44,7 +44,7 @@ func (l *ledger) admit(c *traffic.Claim, id claim.ID, blockBytes int, timed bool
 		l.blocks++
 		l.blockBytes += blockBytes
 	}
-	if c.Fate() == traffic.Stored {
+	if c.Status() == traffic.Stored {
 		l.stored = append(l.stored, c)
 	}
 	early := l.early[key]

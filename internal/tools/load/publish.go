@@ -23,7 +23,7 @@ const (
 	refused    = "refused "
 )
 
-var fates = map[client.ClaimStatus]traffic.Fate{
+var statuses = map[client.ClaimStatus]traffic.Status{
 	client.Stored: traffic.Stored, client.Local: traffic.Local, client.Pending: traffic.Pending,
 }
 
@@ -140,13 +140,13 @@ func (r *run) failure(node *member, err error) string {
 func (r *run) accepted(c *traffic.Claim, unsigned claim.Claim, reply client.Claim, answered time.Time) {
 	node := r.agents[c.Agent].node
 	id, err := claim.ParseID(reply.ID)
-	fate, known := fates[reply.Status]
+	status, known := statuses[reply.Status]
 	if err != nil || !known {
 		r.faults.add("%s answered a publish with id %q and status %q", node.Name, reply.ID, reply.Status)
 		c.Settle(claim.ID{}, traffic.Unknown)
 		return
 	}
-	c.Settle(id, fate)
+	c.Settle(id, status)
 	var block claim.Block
 	if r.timed(c) {
 		block, _, _ = claim.Seal(unsigned, measuringKey) // valid: the node has just sealed it

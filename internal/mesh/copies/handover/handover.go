@@ -28,7 +28,7 @@ const (
 
 // Store is the part of the store that a drain needs.
 type Store interface {
-	PendingIDs() (lasting, mere []claim.ID, err error)
+	PendingIDs() (lasting, cached []claim.ID, err error)
 }
 
 // Node is the one that hands over.
@@ -73,7 +73,7 @@ type Request struct {
 	through uint64
 	level   bool
 
-	// drain is set if the pool goes too. The peer keeps the first so many of its claims for good, and the rest are mere copies.
+	// drain is set if the pool goes too. The peer keeps the first so many of its claims for good, and the rest are cached copies.
 	drain   bool
 	stage   stage
 	lasting int
@@ -112,18 +112,18 @@ func (r *Request) complete() {
 
 // list finds the pending claims that a drain is to ask about.
 func (r *Request) list() {
-	var lasting, mere []claim.ID
+	var lasting, cached []claim.ID
 	var err error
 	r.stage = listing
-	r.links.Work(func() { lasting, mere, err = r.store.PendingIDs() }, func() {
+	r.links.Work(func() { lasting, cached, err = r.store.PendingIDs() }, func() {
 		r.stage = unlisted
 		if err != nil {
 			r.DueAt = r.links.After(relistAfter)
 		} else if !r.Over {
 			// The young copies are adopted too. An old one's claim may have expired, so it stays a copy.
-			slices.SortFunc(mere, func(a, b claim.ID) int { return b.Compare(a) })
-			r.lasting = len(lasting) + sort.Search(len(mere), func(i int) bool { return mere[i].Clock() < r.host.Own().Horizon })
-			r.Begin(append(lasting, mere...))
+			slices.SortFunc(cached, func(a, b claim.ID) int { return b.Compare(a) })
+			r.lasting = len(lasting) + sort.Search(len(cached), func(i int) bool { return cached[i].Clock() < r.host.Own().Horizon })
+			r.Begin(append(lasting, cached...))
 			r.stage, r.through, r.Needs = listed, r.host.Head(), slices.Repeat([]wire.Holding{wire.Pooled}, len(r.IDs))
 		}
 	})

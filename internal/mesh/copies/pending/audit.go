@@ -28,7 +28,7 @@ const (
 // dies, restarts, loses its disk or is cut off closes that, and a node that starts has none. So nothing is remembered.
 type Audit struct {
 	node
-	// open has the claims of each origin for which no peer has vouched. If doubted is set, they count as lone.
+	// open has the claims of each origin for which no peer has vouched. If doubted is set, they count as under-replicated.
 	open    []lot
 	doubted bool
 	// The last audit began at beganAt, under the roster with this hash, and at this horizon. listing is set while a job reads the pool.
@@ -62,8 +62,8 @@ type pass struct {
 	here []store.Status
 }
 
-// Lone counts the open claims, and all of the origin in hand, if there is cause to think that they have one copy.
-func (a *Audit) Lone() (n uint64) {
+// UnderReplicated counts the open claims, and all of the origin in hand, if there is cause to think that they have one copy.
+func (a *Audit) UnderReplicated() (n uint64) {
 	for i := 0; a.doubted && i < len(a.open); i++ {
 		n += uint64(a.open[i].ids.len)
 	}
@@ -94,7 +94,7 @@ func (a *Audit) Due(cause bool) bool {
 }
 
 // Begin lists the pending claims that were published here or adopted, and the copies of those whose node has left the
-// roster. If listed is not nil, those claims count as lone until they are vouched for, and it is then told how many the last audit left.
+// roster. If listed is not nil, those claims count as under-replicated until they are vouched for, and it is then told how many the last audit left.
 func (a *Audit) Begin(listed func(stillOpen uint64)) {
 	r, horizon := a.links.Roster(), a.own().Horizon
 	a.listing, a.beganAt, a.roster, a.horizon = true, a.links.Now(), r.Hash, horizon
@@ -124,7 +124,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 		if err != nil {
 			return
 		}
-		stillOpen := a.Lone()
+		stillOpen := a.UnderReplicated()
 		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(old, true)...), nil
 		for _, p := range a.peers.All() {
 			p.Vouched, p.Audit.Polled = p.Vouched-min(p.Vouched, before[p]), false

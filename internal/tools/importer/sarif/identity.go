@@ -15,11 +15,11 @@ import (
 // An identity is what makes a result one finding and not another.
 type identity struct {
 	subject string
-	// twins is equal for the results of a tool that the subject does not tell apart for good. It is
+	// collisionKey is equal for the results of a tool that the subject does not tell apart for good. It is
 	// the subject, less any number that the tool gave to a repeat of one fingerprint.
-	twins string
+	collisionKey string
 	// details are left out of the subject because they change while the bug stays
-	// the same. They are added only to part twins, the most stable first.
+	// the same. They are added only to part results that collide, the most stable first.
 	details [details]string
 }
 
@@ -68,9 +68,9 @@ func identify(tool, rule string, res *result, spots []spot, target file, request
 		logical = ""
 	}
 	id.subject = words(first.project, tool, rule, first.path+position, logical, request)
-	id.twins = id.subject
+	id.collisionKey = id.subject
 	if hash := unnumbered(stable); hash != stable.text {
-		id.twins = words(first.project, tool, rule, first.path+"#"+hash, logical, request)
+		id.collisionKey = words(first.project, tool, rule, first.path+"#"+hash, logical, request)
 	}
 	return id, first
 }
@@ -83,17 +83,17 @@ func portable(file string) string {
 	return file
 }
 
-// separate parts the twins among one tool's results, by the details in which they
+// separate parts one tool's results that collide, by the details in which they
 // differ. Those that differ in none stay one finding.
 func separate(ids []*identity) {
 	for detail := range details {
 		firsts := make(map[string]*identity, len(ids))
-		groups := map[*identity][]*identity{} // the later twins, by the first
+		groups := map[*identity][]*identity{} // the later ones of each collision, by the first
 		for _, id := range ids {
-			if first := firsts[id.twins]; first != nil {
+			if first := firsts[id.collisionKey]; first != nil {
 				groups[first] = append(groups[first], id)
 			} else {
-				firsts[id.twins] = id
+				firsts[id.collisionKey] = id
 			}
 		}
 		ids = nil
@@ -111,19 +111,19 @@ func separate(ids []*identity) {
 				among = "among #" + layout(group)
 			}
 			for _, id := range group {
-				added := cmp.Or(words(brief(id.details[detail]), among), "-") // or it would take the subject that any twin has alone
-				id.subject, id.twins = words(id.subject, added), words(id.twins, added)
+				added := cmp.Or(words(brief(id.details[detail]), among), "-") // or it would take the subject that any of them has alone
+				id.subject, id.collisionKey = words(id.subject, added), words(id.collisionKey, added)
 			}
 		}
 	}
 }
 
-// layout is a hash of all the twins' positions. A twin's own position or order would not do alone: after an
-// edit it may be another twin's, and a report cannot tell twins that moved from one fixed and another added.
-// So twins meet only those of a scan that has every one of them in the same place.
-func layout(twins []*identity) string {
-	positions := make([]string, len(twins))
-	for i, id := range twins {
+// layout is a hash of the positions of all results that collide. One's own position or order would not do alone: after an
+// edit it may be another's, and a report cannot tell results that moved from one fixed and another added.
+// So they meet only those of a scan that has every one of them in the same place.
+func layout(colliding []*identity) string {
+	positions := make([]string, len(colliding))
+	for i, id := range colliding {
 		positions[i] = id.details[positionDetail]
 	}
 	slices.Sort(positions)
@@ -200,15 +200,15 @@ func splitRule(tool, rule string) (folder, own string) {
 	return rule[:dot+1], rule[dot+1:]
 }
 
-// trimFolders leaves of the folders of twins' rules only the parts that differ. The start is one machine's own.
-func trimFolders(twins []*identity) {
-	shared := twins[0].details[folderDetail]
-	for _, id := range twins {
+// trimFolders leaves of the folders of colliding results' rules only the parts that differ. The start is one machine's own.
+func trimFolders(colliding []*identity) {
+	shared := colliding[0].details[folderDetail]
+	for _, id := range colliding {
 		for !strings.HasPrefix(id.details[folderDetail], shared) {
 			shared = shared[:strings.LastIndexByte(shared[:len(shared)-1], '.')+1]
 		}
 	}
-	for _, id := range twins {
+	for _, id := range colliding {
 		id.details[folderDetail] = strings.TrimSuffix(id.details[folderDetail][len(shared):], ".")
 	}
 }
@@ -241,7 +241,7 @@ func fingerprint(tool string, res *result) (stable namedText) {
 // numberedAfter holds the fingerprints that end in the hash's order of occurrence in the file, and the mark before that number.
 var numberedAfter = map[string]string{"primaryLocationLineHash": ":", "matchBasedId/v1": "_"}
 
-// unnumbered cuts that number off, since it passes to the next twin when one is fixed.
+// unnumbered cuts that number off, since it passes to the next result when one is fixed.
 func unnumbered(f namedText) string {
 	if mark, numbered := numberedAfter[f.name]; numbered {
 		f.text, _, _ = strings.Cut(f.text, mark)

@@ -5,7 +5,7 @@
 // oracle. A seed gives the same claims for as long as every publish is stored;
 // after a failure, later claims cite others in place of the failed one.
 //
-// A Generator plans live requests, and remembers every claim to follow its fate.
+// A Generator plans live requests, and remembers every claim to follow its status.
 // An Archive draws from the same mix with no memory, for a store too large for that.
 package traffic
 
@@ -18,17 +18,17 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// Fate is what the publisher learned about a claim.
-type Fate uint32
+// Status is what the publisher learned about a claim.
+type Status uint32
 
-// The fates, from least to most certain to be held by the lab.
+// The statuses, from least to most certain to be held by the lab.
 const (
-	InFlight Fate = iota // not answered yet
-	Unsent               // never left the publisher: a parent has no id
-	Unknown              // refused or unanswered: nothing is promised either way
-	Pending              // on one disk, waiting for an ancestor
-	Local                // accepted on one disk
-	Stored               // accepted on two disks
+	InFlight Status = iota // not answered yet
+	Unsent                 // never left the publisher: a parent has no id
+	Unknown                // refused or unanswered: nothing is promised either way
+	Pending                // on one disk, waiting for an ancestor
+	Local                  // accepted on one disk
+	Stored                 // accepted on two disks
 )
 
 // Request is one call to one node: a claim, or a batch by the same agent.
@@ -53,7 +53,7 @@ type Claim struct {
 	run     string   // of an observation
 	roots   []*Claim // if one agent made them all, in the order of the run
 	id      claim.ID
-	fate    atomic.Uint32
+	status  atomic.Uint32
 	settled chan struct{}
 }
 
@@ -66,20 +66,20 @@ type Content struct {
 	Backdated  time.Duration // how long before Due the claim says it was made
 }
 
-// Settle records the publisher's outcome, once. Fates before Pending have no id.
-func (c *Claim) Settle(id claim.ID, fate Fate) {
+// Settle records the publisher's outcome, once. Statuses before Pending have no id.
+func (c *Claim) Settle(id claim.ID, status Status) {
 	c.id, c.Content = id, nil
-	c.fate.Store(uint32(fate))
+	c.status.Store(uint32(status))
 	close(c.settled)
 }
 
-// Fate returns the outcome so far, without waiting.
-func (c *Claim) Fate() Fate { return Fate(c.fate.Load()) }
+// Status returns the outcome so far, without waiting.
+func (c *Claim) Status() Status { return Status(c.status.Load()) }
 
 // ID waits until the claim is settled and returns its id, if it got one.
 func (c *Claim) ID() (claim.ID, bool) {
 	<-c.settled
-	return c.id, c.Fate() >= Pending
+	return c.id, c.Status() >= Pending
 }
 
 // Unsigned returns the claim as its node would build it, but for the lab and

@@ -73,11 +73,11 @@ const (
 )
 
 func (how certainty) held(c *Claim) bool {
-	return c.Fate() == Stored || how == possibly && c.Fate() >= Unknown
+	return c.Status() == Stored || how == possibly && c.Status() >= Unknown
 }
 
 func (how certainty) lower(a, b *Claim) bool {
-	if a.Fate() < Pending || b.Fate() < Pending {
+	if a.Status() < Pending || b.Status() < Pending {
 		return how == possibly
 	}
 	return a.id.Compare(b.id) < 0

@@ -164,8 +164,8 @@ func (g *Generator) failed(c *Claim) bool {
 	if c.Kind == claim.Retract || c.Seq < g.episodeStart() {
 		return true
 	}
-	if fate := c.Fate(); fate != InFlight {
-		return fate != Stored
+	if status := c.Status(); status != InFlight {
+		return status != Stored
 	}
 	return c.Due <= g.sent-overdue
 }

@@ -130,7 +130,7 @@ func TestBoundsHoldWhicheverUnansweredClaimsWereKept(t *testing.T) {
 	lost := map[*Claim]bool{}
 	for _, c := range g.history {
 		if rng.IntN(3) == 0 {
-			c.fate.Store(uint32(Unknown))
+			c.status.Store(uint32(Unknown))
 			lost[c] = rng.IntN(2) == 0
 		}
 	}
@@ -220,7 +220,7 @@ func TestFailedClaimsAreNotCited(t *testing.T) {
 					t.Fatalf("%s: claim %d cites a claim that failed", shape, c.Seq)
 				}
 			}
-			c.Settle(claim.ID{}, map[bool]Fate{true: Unknown, false: Stored}[c.Agent == 0])
+			c.Settle(claim.ID{}, map[bool]Status{true: Unknown, false: Stored}[c.Agent == 0])
 		}
 	}
 }

@@ -16,9 +16,9 @@ import (
 )
 
 // Rows and notes lie in the order of acceptance, so in a store that is larger than memory each
-// finding of a subject, and each step of a finding, would cost several disk reads. Cards repeat
-// them in the order of subjects. A finding's first claim leaves its card in the subjects table, and each
-// later claim leaves one in the cards table. The writer reads neither.
+// finding of a subject, and each step of a finding, would cost several disk reads. Covering entries repeat
+// them in the order of subjects. A finding's first claim leaves its covering entry in the subjects table, and each
+// later claim leaves one in the "cards" table. The writer reads neither.
 
 // Topic names a subject in any letter case. Others may share it, which only costs their readers time.
 type Topic uint32
@@ -35,8 +35,8 @@ func topicOf(filed string) Topic {
 	return topicOfFolded(AppendFolded(make([]byte, 0, 128), []byte(filed)))
 }
 
-// Card is a finding as it stands, as far as its cards tell.
-type Card struct {
+// CoveringEntry is a finding as it stands, as far as its covering entries tell.
+type CoveringEntry struct {
 	Finding uint64
 	Tag     VerdictTag
 	// Subject and Verdict are as they were signed, or both empty.
@@ -55,19 +55,19 @@ type BodyTag byte
 // BodyTagOf returns the tag of a body.
 func BodyTagOf(body string) BodyTag { return max(BodyTag(topicOf(body)), 1) }
 
-// A first card is the VerdictTag, the first step, its Cited if that is not its Own, and any verdict, or else noVerdict and the BodyTag.
+// A first covering entry is the VerdictTag, the first step, its Cited if that is not its Own, and any verdict, or else noVerdict and the BodyTag.
 const (
 	mostVerdict = 48   // a longer one is read from the log
 	noVerdict   = 0xff // no UTF-8 holds it
 )
 
-func topicOfFirstCard(key, _ []byte) uint64 {
+func topicOfFirstCoveringEntry(key, _ []byte) uint64 {
 	filed := appendUnshifted(make([]byte, 0, 256), SubjectEntry{key: key}.shifted())
 	return uint64(topicOfFolded(AppendFolded(make([]byte, 0, 256), filed)))
 }
 
-// appendFirstCard leaves out the verdict unless the key spells the subject as it was signed.
-func (t timeBase) appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) []byte {
+// appendFirstCoveringEntry leaves out the verdict unless the key spells the subject as it was signed.
+func (t timeBase) appendFirstCoveringEntry(b []byte, f filing, s *Step, c *claim.Claim) []byte {
 	b = t.appendStep(append(b, byte(f.verdict())), s, s.Cited != s.Own)
 	if s.Cited != s.Own {
 		b = appendNumbers(b, s.Cited.Ref, uint64(s.Cited.Size))
@@ -80,12 +80,12 @@ func (t timeBase) appendFirstCard(b []byte, f filing, s *Step, c *claim.Claim) [
 	return b
 }
 
-// readFirst makes c the card of a finding with one claim, but for its Topic.
-func (c *Card) readFirst(t timeBase, filed string, finding uint64, value []byte) error {
+// readFirst makes c the covering entry of a finding with one claim, but for its Topic.
+func (c *CoveringEntry) readFirst(t timeBase, filed string, finding uint64, value []byte) error {
 	if len(value) == 0 {
 		return errCutShort
 	}
-	*c = Card{Finding: finding, Tag: VerdictTag(value[0]), Head: firstHead(finding), Whole: true}
+	*c = CoveringEntry{Finding: finding, Tag: VerdictTag(value[0]), Head: firstHead(finding), Whole: true}
 	rest, cites, err := t.readStep(value[1:], finding, &c.Step)
 	origins := [2]uint64{lineage.One(c.Step.Enrolment).Ref, 1}
 	if cites && err == nil {
@@ -100,12 +100,12 @@ func (c *Card) readFirst(t timeBase, filed string, finding uint64, value []byte)
 	return err
 }
 
-// A later card's key is the Topic, the finding and the step, both newest first. Bystanders share one card, whose key ends before
+// A later covering entry's key is the Topic, the finding and the step, both newest first. Bystanders share one covering entry, whose key ends before
 // any step. Its value is the head's Claims and Relays, or nothing once the finding is thinned. A step's has the
-// step and its Steps before those, and its Sum after them. Only the newest needs more than the first two: see trimCard.
+// step and its Steps before those, and its Sum after them. Only the newest needs more than the first two: see trimCoveringEntry.
 const ofBystander = mostSeq
 
-func appendCardKey(key []byte, topic Topic, finding, step uint64) []byte {
+func appendCoveringEntryKey(key []byte, topic Topic, finding, step uint64) []byte {
 	key = falling.append(topic.append(key), finding)
 	if step == ofBystander {
 		return key
@@ -113,7 +113,7 @@ func appendCardKey(key []byte, topic Topic, finding, step uint64) []byte {
 	return falling.append(key, step-finding)
 }
 
-func parseCardKey(key []byte) (finding, step uint64) {
+func parseCoveringEntryKey(key []byte) (finding, step uint64) {
 	finding, rest := falling.cut(key[topicSize:])
 	if len(rest) == 0 {
 		return finding, ofBystander
@@ -122,10 +122,10 @@ func parseCardKey(key []byte) (finding, step uint64) {
 	return finding, finding + step
 }
 
-func topicOfCard(key, _ []byte) uint64 { return uint64(topicIn(key)) }
+func topicOfCoveringEntry(key, _ []byte) uint64 { return uint64(topicIn(key)) }
 
-// putCard writes the card of the claim that has just joined a finding. A Bystander has no step.
-func (w *Writer) putCard(r *Row, h *Head, s *Step) {
+// putCoveringEntry writes the covering entry of the claim that has just joined a finding. A Bystander has no step.
+func (w *Writer) putCoveringEntry(r *Row, h *Head, s *Step) {
 	if h.Thinned() {
 		return
 	}
@@ -133,29 +133,29 @@ func (w *Writer) putCard(r *Row, h *Head, s *Step) {
 	if s != nil {
 		step = s.Seq
 	}
-	key := appendCardKey(w.scratch[:0], h.Topic, r.Finding, step)
+	key := appendCoveringEntryKey(w.scratch[:0], h.Topic, r.Finding, step)
 	if s == nil {
 		w.scratch = appendNumbers(key, h.Claims, h.Relays)
 	} else {
 		w.scratch = appendNumbers(w.base.appendStep(key, s, false), s.Steps, h.Claims, h.Relays)
 		w.scratch = appendSparse(w.scratch, s.appendSum(make([]uint64, 0, sumNumbers), r.Finding)...)
 	}
-	w.cards.Put(w.scratch[:len(key)], w.scratch[len(key):])
+	w.coveringEntries.Put(w.scratch[:len(key)], w.scratch[len(key):])
 }
 
-// trimCard shortens a step's card that follows that of a later step of its finding.
-func trimCard(previous, key, value []byte) []byte {
+// trimCoveringEntry shortens a step's covering entry that follows that of a later step of its finding.
+func trimCoveringEntry(previous, key, value []byte) []byte {
 	_, step := falling.cut(key[topicSize:])
 	if ofFinding := key[:len(key)-len(step)]; len(previous) <= len(ofFinding) || !bytes.HasPrefix(previous, ofFinding) {
 		return value
 	}
-	rest, _ := timeBase(0).readLaterStep(value, 0, new(Step)) // a malformed card leaves no rest, and so stays whole
+	rest, _ := timeBase(0).readLaterStep(value, 0, new(Step)) // a malformed covering entry leaves no rest, and so stays whole
 	return value[:len(value)-len(rest)]
 }
 
-// voidCards tells readers that a finding's cards no longer count.
-func (w *Writer) voidCards(finding uint64, h *Head) {
-	w.cards.Put(appendCardKey(w.scratch[:0], h.Topic, finding, ofBystander), nil)
+// voidCoveringEntries tells readers that a finding's covering entries no longer count.
+func (w *Writer) voidCoveringEntries(finding uint64, h *Head) {
+	w.coveringEntries.Put(appendCoveringEntryKey(w.scratch[:0], h.Topic, finding, ofBystander), nil)
 }
 
 // appendStep appends what a step's row would tell, with a flag, and then its own numbers and its method unless all are 0.
@@ -180,36 +180,36 @@ func (t timeBase) readStep(b []byte, seq uint64, s *Step) (rest []byte, flag boo
 	return rest, row[1]&8 != 0, err
 }
 
-// scanCards calls fn for a topic's cards from one on, to the last of a finding, until it returns false.
-func (ix *Index) scanCards(topic Topic, finding, step, lastFinding uint64, fn func(finding, step uint64, value []byte) bool) error {
-	// A finding's first step has no later card.
-	from := appendCardKey(make([]byte, 0, 48), topic, finding, step)
-	to := appendCardKey(from[len(from):], topic, lastFinding, lastFinding)
-	return ix.cards.ScanGroup(uint64(topic), from, to, func(key, value []byte) bool {
-		finding, step := parseCardKey(key)
+// scanCoveringEntries calls fn for a topic's covering entries from one on, to the last of a finding, until it returns false.
+func (ix *Index) scanCoveringEntries(topic Topic, finding, step, lastFinding uint64, fn func(finding, step uint64, value []byte) bool) error {
+	// A finding's first step has no later covering entry.
+	from := appendCoveringEntryKey(make([]byte, 0, 48), topic, finding, step)
+	to := appendCoveringEntryKey(from[len(from):], topic, lastFinding, lastFinding)
+	return ix.coveringEntries.ScanGroup(uint64(topic), from, to, func(key, value []byte) bool {
+		finding, step := parseCoveringEntryKey(key)
 		return fn(finding, step, value)
 	})
 }
 
-// update brings first cards of one topic, newest first, up to date.
-func (ix *Index) update(cards []Card) (err error) {
+// update brings first covering entries of one topic, newest first, up to date.
+func (ix *Index) update(coveringEntries []CoveringEntry) (err error) {
 	// To pass more of a finding's older steps would cost more than to start again beyond them.
 	const mostPassed = 32
-	for again := true; again && len(cards) > 0 && err == nil; {
+	for again := true; again && len(coveringEntries) > 0 && err == nil; {
 		again = false
 		passed := 0
-		scanErr := ix.scanCards(cards[0].Head.Topic, cards[0].Finding, ofBystander, cards[len(cards)-1].Finding, func(finding, step uint64, value []byte) bool {
-			for cards[0].Finding > finding {
-				cards, passed = cards[1:], 0
+		scanErr := ix.scanCoveringEntries(coveringEntries[0].Head.Topic, coveringEntries[0].Finding, ofBystander, coveringEntries[len(coveringEntries)-1].Finding, func(finding, step uint64, value []byte) bool {
+			for coveringEntries[0].Finding > finding {
+				coveringEntries, passed = coveringEntries[1:], 0
 			}
-			if c := &cards[0]; c.Finding == finding && c.Step.Seq == finding {
+			if c := &coveringEntries[0]; c.Finding == finding && c.Step.Seq == finding {
 				err = c.readLater(ix.base, step, value)
 			} else {
 				passed++
 				if passed > mostPassed {
 					again = true
 					if c.Finding == finding {
-						cards = cards[1:]
+						coveringEntries = coveringEntries[1:]
 					}
 				}
 			}
@@ -220,7 +220,7 @@ func (ix *Index) update(cards []Card) (err error) {
 	return err
 }
 
-// readLaterStep reads a later step's card as far as trimCard leaves it.
+// readLaterStep reads a later step's covering entry as far as trimCoveringEntry leaves it.
 func (t timeBase) readLaterStep(value []byte, seq uint64, s *Step) (rest []byte, err error) {
 	var steps [1]uint64
 	if rest, _, err = t.readStep(value, seq, s); err == nil {
@@ -230,11 +230,11 @@ func (t timeBase) readLaterStep(value []byte, seq uint64, s *Step) (rest []byte,
 	return rest, err
 }
 
-func (c *Card) readLater(t timeBase, step uint64, value []byte) (err error) {
+func (c *CoveringEntry) readLater(t timeBase, step uint64, value []byte) (err error) {
 	if step != ofBystander {
 		value, err = t.readLaterStep(value, step, &c.Step)
 	}
-	if len(value) == 0 { // a trimmed card comes first only in a thinned finding
+	if len(value) == 0 { // a trimmed covering entry comes first only in a thinned finding
 		c.Whole = false
 		return err
 	}
@@ -251,28 +251,28 @@ func (c *Card) readLater(t timeBase, step uint64, value []byte) (err error) {
 	return err
 }
 
-// EachCard calls fn, newest first, for the findings with a filed subject that are not above from and
+// EachCoveringEntry calls fn, newest first, for the findings with a filed subject that are not above from and
 // whose tags are wanted, until it returns false. It reads so many at a time.
-func (ix *Index) EachCard(filed string, from uint64, batch int, wanted func(VerdictTag) bool, fn func(*Card) bool) (err error) {
-	var cards []Card
+func (ix *Index) EachCoveringEntry(filed string, from uint64, batch int, wanted func(VerdictTag) bool, fn func(*CoveringEntry) bool) (err error) {
+	var coveringEntries []CoveringEntry
 	more := true
 	flush := func() {
-		err = ix.update(cards)
-		for i := 0; i < len(cards) && more && err == nil; i++ {
-			cards[i].Whole = cards[i].Whole && !ix.held.WasDropped(cards[i].Finding)
-			more = fn(&cards[i])
+		err = ix.update(coveringEntries)
+		for i := 0; i < len(coveringEntries) && more && err == nil; i++ {
+			coveringEntries[i].Whole = coveringEntries[i].Whole && !ix.held.WasDropped(coveringEntries[i].Finding)
+			more = fn(&coveringEntries[i])
 		}
-		cards = cards[:0]
+		coveringEntries = coveringEntries[:0]
 	}
 	first, topic := appendKeyEnd(shifted([]byte(filed)), from), topicOf(filed)
 	scanErr := ix.subjects.ScanGroup(uint64(topic), first, endOfPrefix(first[:len(filed)+1]), func(key, value []byte) bool {
-		cards = slices.Grow(cards, 1)[:len(cards)+1]
-		c := &cards[len(cards)-1]
+		coveringEntries = slices.Grow(coveringEntries, 1)[:len(coveringEntries)+1]
+		c := &coveringEntries[len(coveringEntries)-1]
 		err = c.readFirst(ix.base, filed, findingOfSubjectKey(key), value)
 		c.Head.Topic = topic
 		if err == nil && wanted != nil && !wanted(c.Tag) {
-			cards = cards[:len(cards)-1]
-		} else if err == nil && len(cards) == batch {
+			coveringEntries = coveringEntries[:len(coveringEntries)-1]
+		} else if err == nil && len(coveringEntries) == batch {
 			flush()
 		}
 		return more && err == nil
@@ -283,21 +283,21 @@ func (ix *Index) EachCard(filed string, from uint64, batch int, wanted func(Verd
 	return err
 }
 
-// leastCarded is the fewest steps that cost less to read from cards than by their links.
-const leastCarded = 4
+// leastCovered is the fewest steps that cost less to read from covering entries than by their links.
+const leastCovered = 4
 
 // EachStep calls fn for the last so many steps up to one, newest first, until it returns false.
 // The finding must not be thinned. Of an earlier step's Previous and Sum, only Steps is sure to be set.
 func (ix *Index) EachStep(finding uint64, h *Head, s Step, n int, fn func(*Step) bool) (err error) {
 	more := fn(&s)
 	n--
-	if more && n >= leastCarded {
-		scanErr := ix.scanCards(h.Topic, finding, s.Previous, finding, func(_, step uint64, value []byte) bool {
+	if more && n >= leastCovered {
+		scanErr := ix.scanCoveringEntries(h.Topic, finding, s.Previous, finding, func(_, step uint64, value []byte) bool {
 			_, err = ix.base.readLaterStep(value, step, &s)
 			n, more = n-1, err == nil && fn(&s)
 			return more && n > 0
 		})
-		s.Previous, err = finding, cmp.Or(err, scanErr) // only the first step has no card here
+		s.Previous, err = finding, cmp.Or(err, scanErr) // only the first step has no covering entry here
 	}
 	for ; more && n > 0 && err == nil; n-- {
 		s, err = ix.Step(s.Previous)
@@ -306,11 +306,11 @@ func (ix *Index) EachStep(finding uint64, h *Head, s Step, n int, fn func(*Step)
 	return err
 }
 
-// EachCardInOtherCase is EachCard for the subjects that differ from this one only in letter case.
-func (ix *Index) EachCardInOtherCase(ctx context.Context, filed string, batch int, fn func(*Card) bool) error {
+// EachCoveringEntryInOtherCase is EachCoveringEntry for the subjects that differ from this one only in letter case.
+func (ix *Index) EachCoveringEntryInOtherCase(ctx context.Context, filed string, batch int, fn func(*CoveringEntry) bool) error {
 	spellings, err := ix.otherCases(ctx, filed)
 	for i, more := 0, true; i < len(spellings) && more && err == nil; i++ {
-		err = ix.EachCard(spellings[i], math.MaxUint64, batch, nil, func(c *Card) bool { more = fn(c); return more })
+		err = ix.EachCoveringEntry(spellings[i], math.MaxUint64, batch, nil, func(c *CoveringEntry) bool { more = fn(c); return more })
 	}
 	return err
 }

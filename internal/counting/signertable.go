@@ -14,16 +14,16 @@ import (
 	"tallowreach.example/echomem/internal/lineage"
 )
 
-// Census is what the lab's records say of each enrolment. It never changes.
-// Sets of enrolments do not change either: a revocation only makes a new Census.
-type Census struct {
+// SignerTable is what the lab's records say of each enrolment. It never changes.
+// Sets of enrolments do not change either: a revocation only makes a new SignerTable.
+type SignerTable struct {
 	members []member
 	nodes   []uint32 // for each enrolment, the first on its node
 	digests []uint32 // and of its origin's name, which are far quicker to search than members
 	// special is the enrolments that cannot be counted as bits: those that are
 	// revoked, voided or unknown, or that share an origin.
 	special     lineage.Set
-	heeded      uint64
+	applied     uint64
 	voids       bool // some enrolment has one
 	moves       bool // some origin has enrolments on two nodes
 	revocations bool // some enrolment is revoked or unknown
@@ -36,21 +36,21 @@ type member struct {
 	origin uint32 // the first enrolment with that name
 }
 
-// Enroller makes a Census of ever more enrolments, without copying those before.
+// Enroller makes a SignerTable of ever more enrolments, without copying those before.
 type Enroller struct {
-	census         Census
+	signerTable    SignerTable
 	origins, nodes map[string]uint32
 	keys           map[string]int
 }
 
-// NewEnroller starts a Census that heeds the first so many revocations and voids.
+// NewEnroller starts a SignerTable that applies the first so many revocations and voids.
 func NewEnroller(withdrawals uint64) *Enroller {
-	return &Enroller{Census{heeded: withdrawals}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
+	return &Enroller{SignerTable{applied: withdrawals}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
 }
 
 // Add numbers the next enrolment. One without an origin is never counted.
 func (e *Enroller) Add(s identity.Signer) {
-	c := &e.census
+	c := &e.signerTable
 	n := uint32(len(c.members))
 	m := member{s, firstWith(e.origins, s.Origin, n)}
 	c.nodes = append(c.nodes, firstWith(e.nodes, s.Node, n))
@@ -81,34 +81,34 @@ func firstWith(first map[string]uint32, name string, n uint32) uint32 {
 	return n
 }
 
-// Census returns the enrolments so far.
-func (e *Enroller) Census() Census { return e.census }
+// SignerTable returns the enrolments so far.
+func (e *Enroller) SignerTable() SignerTable { return e.signerTable }
 
-// Heeded returns how many revocations and voids the Census heeds, in the order
+// Applied returns how many revocations and voids the SignerTable applies, in the order
 // in which this node learnt of them.
-func (c *Census) Heeded() uint64 { return c.heeded }
+func (c *SignerTable) Applied() uint64 { return c.applied }
 
-// Heeding returns the Census as it was after fewer revocations and voids.
-func (c *Census) Heeding(withdrawals uint64) Census {
+// AsOf returns the SignerTable as it was after fewer revocations and voids.
+func (c *SignerTable) AsOf(withdrawals uint64) SignerTable {
 	earlier := *c
-	earlier.heeded = withdrawals
+	earlier.applied = withdrawals
 	return earlier
 }
 
 // Len returns the number of enrolments.
-func (c *Census) Len() int { return len(c.members) }
+func (c *SignerTable) Len() int { return len(c.members) }
 
 // Name returns the name of an enrolment's origin.
-func (c *Census) Name(enrolment uint32) string { return c.members[enrolment].Origin }
+func (c *SignerTable) Name(enrolment uint32) string { return c.members[enrolment].Origin }
 
 // Node returns the name of the node that holds an enrolment's key.
-func (c *Census) Node(enrolment uint32) string { return c.members[enrolment].Node }
+func (c *SignerTable) Node(enrolment uint32) string { return c.members[enrolment].Node }
 
 // Origin returns a number that all the enrolments of one origin share.
-func (c *Census) Origin(enrolment uint32) uint32 { return c.members[enrolment].origin }
+func (c *SignerTable) Origin(enrolment uint32) uint32 { return c.members[enrolment].origin }
 
 // Enrolments returns an origin's enrolments in ascending order.
-func (c *Census) Enrolments(name string) (found []uint32) {
+func (c *SignerTable) Enrolments(name string) (found []uint32) {
 	sought := digestOf(name)
 	for i, digest := range c.digests {
 		if digest == sought && c.members[i].Origin == name {
@@ -119,50 +119,50 @@ func (c *Census) Enrolments(name string) (found []uint32) {
 }
 
 // Revoked reports whether what an enrolment signed counts for nothing.
-func (c *Census) Revoked(enrolment uint32) bool {
+func (c *SignerTable) Revoked(enrolment uint32) bool {
 	m := &c.members[enrolment]
-	return m.Origin == "" || m.RevokedAt != 0 && m.RevokedAt <= c.heeded
+	return m.Origin == "" || m.RevokedAt != 0 && m.RevokedAt <= c.applied
 }
 
 // Voided reports whether a void covers any of an enrolment's time from first to last.
-func (c *Census) Voided(enrolment uint32, first, last uint64) bool {
+func (c *SignerTable) Voided(enrolment uint32, first, last uint64) bool {
 	return slices.ContainsFunc(c.members[enrolment].Voids, func(v identity.Void) bool {
-		return v.Position <= c.heeded && (v.Covers(first) || first <= v.Since && v.Since <= last)
+		return v.Position <= c.applied && (v.Covers(first) || first <= v.Since && v.Since <= last)
 	})
 }
 
-// Differs reports whether another Census of the same records heeds one for an enrolment that this does not.
-func (c *Census) Differs(other *Census, enrolment uint32) bool {
+// Differs reports whether another SignerTable of the same records applies one for an enrolment that this does not.
+func (c *SignerTable) Differs(other *SignerTable, enrolment uint32) bool {
 	return c.Revoked(enrolment) != other.Revoked(enrolment) || slices.ContainsFunc(c.members[enrolment].Voids, func(v identity.Void) bool {
-		return c.heeded < v.Position && v.Position <= other.heeded
+		return c.applied < v.Position && v.Position <= other.applied
 	})
 }
 
 // AnyVoided reports whether Voided is true of any member of a set.
-func (c *Census) AnyVoided(set lineage.Set, first, last uint64) (found bool) {
+func (c *SignerTable) AnyVoided(set lineage.Set, first, last uint64) (found bool) {
 	c.eachSpecial(set, func(enrolment uint32) { found = found || c.Voided(enrolment, first, last) })
 	return found
 }
 
 // Plain reports whether every set counts as many origins as it has enrolments.
-func (c *Census) Plain() bool { return len(c.special) == 0 }
+func (c *SignerTable) Plain() bool { return len(c.special) == 0 }
 
 // HasVoids reports whether any enrolment may be voided.
-func (c *Census) HasVoids() bool { return c.voids }
+func (c *SignerTable) HasVoids() bool { return c.voids }
 
 // HasVoidsOf is HasVoids for one origin.
-func (c *Census) HasVoidsOf(name string) bool {
+func (c *SignerTable) HasVoidsOf(name string) bool {
 	return c.voids && slices.ContainsFunc(c.Enrolments(name), func(enrolment uint32) bool { return len(c.members[enrolment].Voids) > 0 })
 }
 
 // HasRevocations reports whether any enrolment may be revoked.
-func (c *Census) HasRevocations() bool { return c.revocations }
+func (c *SignerTable) HasRevocations() bool { return c.revocations }
 
 // HasMoves reports whether any origin has enrolments on two nodes.
-func (c *Census) HasMoves() bool { return c.moves }
+func (c *SignerTable) HasMoves() bool { return c.moves }
 
 // AnyMoved reports whether some origin has unrevoked members of a set on two nodes.
-func (c *Census) AnyMoved(set lineage.Set) (moved bool) {
+func (c *SignerTable) AnyMoved(set lineage.Set) (moved bool) {
 	if !c.moves {
 		return false
 	}
@@ -177,7 +177,7 @@ func (c *Census) AnyMoved(set lineage.Set) (moved bool) {
 }
 
 // Count returns the distinct origins of a set's unrevoked members.
-func (c *Census) Count(set lineage.Set) int {
+func (c *SignerTable) Count(set lineage.Set) int {
 	count := set.Len()
 	var origins lineage.Set
 	c.eachSpecial(set, func(enrolment uint32) {
@@ -190,7 +190,7 @@ func (c *Census) Count(set lineage.Set) int {
 }
 
 // Nodes returns the distinct nodes of a set's unrevoked members.
-func (c *Census) Nodes(set lineage.Set) int {
+func (c *SignerTable) Nodes(set lineage.Set) int {
 	nodes := make(lineage.Set, len(set))
 	for i, word := range set {
 		for ; word != 0; word &= word - 1 {
@@ -204,7 +204,7 @@ func (c *Census) Nodes(set lineage.Set) int {
 	return nodes.Len()
 }
 
-func (c *Census) eachSpecial(set lineage.Set, fn func(enrolment uint32)) {
+func (c *SignerTable) eachSpecial(set lineage.Set, fn func(enrolment uint32)) {
 	for i := range min(len(set), len(c.special)) {
 		for word := set[i] & c.special[i]; word != 0; word &= word - 1 {
 			fn(uint32(i*64 + bits.TrailingZeros64(word)))
@@ -213,15 +213,15 @@ func (c *Census) eachSpecial(set lineage.Set, fn func(enrolment uint32)) {
 }
 
 // Honours reports whether a retraction withdraws anything.
-func (c *Census) Honours(r *Claim) bool {
+func (c *SignerTable) Honours(r *Claim) bool {
 	return !c.Revoked(r.Enrolment) && !c.Voided(r.Enrolment, r.At, r.At) && c.Origin(r.Enrolment) == c.Origin(r.Target)
 }
 
 // Special is false of an enrolment that is its origin's only one, and of which no record withdraws anything.
-func (c *Census) Special(enrolment uint32) bool { return c.special.Has(enrolment) }
+func (c *SignerTable) Special(enrolment uint32) bool { return c.special.Has(enrolment) }
 
 // AllOf reports whether every member of a set is of an enrolment's origin.
-func (c *Census) AllOf(set lineage.Set, enrolment uint32) bool {
+func (c *SignerTable) AllOf(set lineage.Set, enrolment uint32) bool {
 	for member := range set.All() {
 		if c.Origin(member) != c.Origin(enrolment) {
 			return false
@@ -231,22 +231,22 @@ func (c *Census) AllOf(set lineage.Set, enrolment uint32) bool {
 }
 
 // MostKeys returns the most enrolments that could be of one origin.
-func (c *Census) MostKeys() int { return c.mostKeys + c.unknown }
+func (c *SignerTable) MostKeys() int { return c.mostKeys + c.unknown }
 
 // Group tells whether some enrolments are of one origin, in a way that no later record can prove wrong.
 type Group struct {
-	Several bool // they are not
-	Guessed bool // the origin of one is not known yet
-	census  *Census
-	origin  uint32 // plus 1
+	Several     bool // they are not
+	Guessed     bool // the origin of one is not known yet
+	signerTable *SignerTable
+	origin      uint32 // plus 1
 }
 
 // NewGroup returns a Group of no enrolments.
-func (c *Census) NewGroup() Group { return Group{census: c} }
+func (c *SignerTable) NewGroup() Group { return Group{signerTable: c} }
 
 // Add puts an enrolment in the group.
 func (g *Group) Add(enrolment uint32) {
-	if m := &g.census.members[enrolment]; m.Origin == "" {
+	if m := &g.signerTable.members[enrolment]; m.Origin == "" {
 		g.Guessed = true
 	} else {
 		g.origin, g.Several = m.origin+1, g.Several || g.origin != 0 && g.origin != m.origin+1

@@ -15,18 +15,18 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Dossier is a finding's steps in memory, in order of acceptance. It is needed
+// StepCache is a finding's steps in memory, in order of acceptance. It is needed
 // where their sum does not tell the count. Steps are only ever added, so it serves
-// readers of any moment, and one that is kept costs a reader only the new steps.
-type Dossier struct {
+// readers of any snapshot, and one that is kept costs a reader only the new steps.
+type StepCache struct {
 	mu     sync.Mutex
 	Claims []counting.Claim
 	runs   runNames
 	clocks clockSpan
 	hashes map[uint64]uint64 // see order
 	// Each of these is nil, or of the first so many claims. The others are for watches that are
-	// behind: past is under fewer records, and behind has the fates of an earlier moment.
-	reckoning, past, behind *Reckoning
+	// behind: past is under fewer records, and behind has the statuses of an earlier snapshot.
+	evaluation, past, behind *Evaluation
 
 	evidence evidence
 	citing   citing
@@ -38,13 +38,13 @@ type Dossier struct {
 	// dropped is 0, or for a thinned finding one more than the claims that the store had dropped.
 	dropped uint64
 	size    atomic.Int64 // its bytes, but for the evidence
-	weight  int          // with that, as dossiers last counted it
+	weight  int          // with that, as stepCaches last counted it
 }
 
-// dossiers keeps the dossiers of findings with many steps.
-type dossiers struct {
+// stepCaches keeps the step caches of findings with many steps.
+type stepCaches struct {
 	mu     sync.Mutex
-	kept   map[uint64]*Dossier
+	kept   map[uint64]*StepCache
 	costly cache.Map[uint64, bool]
 	weight int
 	// dropped is how many claims the store had dropped when forgetStale last ran.
@@ -54,13 +54,13 @@ type dossiers struct {
 }
 
 const (
-	leastKeptSteps   = 12
-	mostDossierBytes = 64 << 20
+	leastKeptSteps     = 12
+	mostStepCacheBytes = 64 << 20
 )
 
-func (d *Dossier) bytes() int {
+func (d *StepCache) bytes() int {
 	bytes := 1024 + 96*len(d.Claims) + 144*len(d.runs.names) + 8*len(d.citing.citations) + 64*len(d.clocks.byNode) + 32*len(d.hashes)
-	for _, r := range []*Reckoning{d.reckoning, d.past, d.behind} {
+	for _, r := range []*Evaluation{d.evaluation, d.past, d.behind} {
 		if r != nil {
 			bytes += r.Bytes() + 96*r.remembered + 56*len(r.witnesses)
 		}
@@ -68,8 +68,8 @@ func (d *Dossier) bytes() int {
 	return bytes
 }
 
-// get returns a finding's dossier, or a private one for a reader from before the last drop.
-func (c *dossiers) get(finding, dropped uint64) *Dossier {
+// get returns a finding's step cache, or a private one for a reader from before the last drop.
+func (c *stepCaches) get(finding, dropped uint64) *StepCache {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d := c.kept[finding]
@@ -77,32 +77,32 @@ func (c *dossiers) get(finding, dropped uint64) *Dossier {
 	case d != nil && d.dropped == dropped:
 		return d
 	case d != nil && d.dropped > dropped:
-		return new(Dossier)
+		return new(StepCache)
 	case d != nil:
 		c.weight -= d.weight
 	case c.kept == nil:
-		c.kept = map[uint64]*Dossier{}
+		c.kept = map[uint64]*StepCache{}
 	}
-	c.kept[finding] = &Dossier{dropped: dropped}
+	c.kept[finding] = &StepCache{dropped: dropped}
 	return c.kept[finding]
 }
 
-// markCostly has a finding's dossier kept from its next reader on. That is for one of few steps, which rest on many roots.
-func (c *dossiers) markCostly(finding uint64) {
+// markCostly has a finding's step cache kept from its next reader on. That is for one of few steps, which rest on many roots.
+func (c *stepCaches) markCostly(finding uint64) {
 	const mostCostly = 4096
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.costly.Put(finding, true, mostCostly)
 }
 
-func (c *dossiers) isCostly(finding uint64) bool {
+func (c *stepCaches) isCostly(finding uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.costly[finding]
 }
 
-// forgetStale frees the dossiers that a drop has made useless: those of the findings that have ended or are thinned.
-func (c *dossiers) forgetStale(tip *ledger.Tip) {
+// forgetStale frees the step caches that a drop has made useless: those of the findings that have ended or are thinned.
+func (c *stepCaches) forgetStale(tip *ledger.Tip) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if tip.Dropped <= c.dropped {
@@ -117,8 +117,8 @@ func (c *dossiers) forgetStale(tip *ledger.Tip) {
 	}
 }
 
-// weigh notes a dossier's size, and drops others at random while all are too large.
-func (c *dossiers) weigh(finding uint64) {
+// weigh notes a step cache's size, and drops others at random while all are too large.
+func (c *stepCaches) weigh(finding uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d := c.kept[finding]
@@ -126,34 +126,34 @@ func (c *dossiers) weigh(finding uint64) {
 		return
 	}
 	bytes := int(d.size.Load() + d.evidence.bytes.Load())
-	if c.weight, d.weight = c.weight-d.weight+bytes, bytes; c.weight <= mostDossierBytes {
+	if c.weight, d.weight = c.weight-d.weight+bytes, bytes; c.weight <= mostStepCacheBytes {
 		return
 	}
 	for other, dropped := range c.kept {
-		if c.weight > mostDossierBytes*7/8 && other != finding {
+		if c.weight > mostStepCacheBytes*7/8 && other != finding {
 			c.weight -= dropped.weight
 			delete(c.kept, other)
 		}
 	}
 }
 
-// WithDossier calls fn with a finding's dossier, whose first n claims are its steps at a stage.
-func (v *View) WithDossier(s *Stage, fn func(d *Dossier, n int) error) (err error) {
-	var d *Dossier
+// WithStepCache calls fn with a finding's step cache, whose first n claims are its steps at a stage.
+func (v *View) WithStepCache(s *Stage, fn func(d *StepCache, n int) error) (err error) {
+	var d *StepCache
 	thinned := s.Head.Thinned()
 	keep := s.Steps >= leastKeptSteps || thinned && s.Head.Claims >= leastKeptSteps
 	if !keep && (s.Conclusions || thinned) {
-		keep = v.dossiers.isCostly(s.Number)
+		keep = v.stepCaches.isCostly(s.Number)
 	}
 	if keep {
-		v.dossiers.forgetStale(v.Tip)
+		v.stepCaches.forgetStale(v.Tip)
 	}
 	if keep && thinned {
-		d = v.dossiers.get(s.Number, v.Dropped+1)
+		d = v.stepCaches.get(s.Number, v.Dropped+1)
 	} else if keep {
-		d = v.dossiers.get(s.Number, 0)
+		d = v.stepCaches.get(s.Number, 0)
 	} else if d = v.private; d == nil || v.privateOf != s.Number {
-		d = new(Dossier)
+		d = new(StepCache)
 		v.private, v.privateOf = d, s.Number
 	}
 	d.mu.Lock()
@@ -170,20 +170,20 @@ func (v *View) WithDossier(s *Stage, fn func(d *Dossier, n int) error) (err erro
 	}
 	if keep {
 		d.size.Store(int64(d.bytes()))
-		v.dossiers.weigh(s.Number)
-	} else if d.reckoning != nil && d.reckoning.remembered > 0 {
-		v.dossiers.markCostly(s.Number)
+		v.stepCaches.weigh(s.Number)
+	} else if d.evaluation != nil && d.evaluation.remembered > 0 {
+		v.stepCaches.markCostly(s.Number)
 	}
 	return err
 }
 
 // below returns how many of the claims are below a seq.
-func (d *Dossier) below(seq uint64) int {
+func (d *StepCache) below(seq uint64) int {
 	return sort.Search(len(d.Claims), func(i int) bool { return d.Claims[i].Seq >= seq })
 }
 
 // gather is load for a thinned finding. It goes forwards, over the relays too.
-func (d *Dossier) gather(v *View, finding uint64) (err error) {
+func (d *StepCache) gather(v *View, finding uint64) (err error) {
 	if d.next >= v.Head.Claims {
 		return nil
 	}
@@ -202,7 +202,7 @@ func (d *Dossier) gather(v *View, finding uint64) (err error) {
 	return cmp.Or(err, listErr)
 }
 
-func (d *Dossier) Add(v *View, r *tally.Row) error {
+func (d *StepCache) Add(v *View, r *tally.Row) error {
 	c, err := d.runs.claimOf(v, r)
 	if err == nil {
 		d.Claims = append(d.Claims, c)
@@ -212,7 +212,7 @@ func (d *Dossier) Add(v *View, r *tally.Row) error {
 
 // load goes back from a stage to the steps that it has. It does not give
 // up with its caller, or a finding that takes longer than a deadline could never be read.
-func (d *Dossier) load(v *View, at *Stage) (err error) {
+func (d *StepCache) load(v *View, at *Stage) (err error) {
 	had, want := len(d.Claims), int(at.Steps)
 	if want <= had {
 		return nil

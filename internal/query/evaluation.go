@@ -12,68 +12,68 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// Reckoning is the fates of a dossier's claims under one edition of the census.
-type Reckoning struct {
-	*counting.Reckoning
-	edition, heeded uint64
-	end             uint64 // it has heeded the claims below this seq, in its finding or not
+// Evaluation is the statuses of a step cache's claims under one edition of the signer table.
+type Evaluation struct {
+	*counting.Evaluation
+	edition, applied uint64
+	end              uint64 // it has applied the claims below this seq, in its finding or not
 	walks
 
 	first, last uint64 // its Span, as of a Settled
 	spanned     uint64
-	fates       []counting.Fate // likewise
+	statuses    []counting.Status // likewise
 	listed      uint64
 	witnesses   []Witness // likewise
 	witnessed   uint64
 }
 
-// reckon returns a reckoning that knows the numbers at a stage, whose steps are the first n claims. If exact, its fates are that stage's too.
-func (d *Dossier) reckon(v *View, s *Stage, n int, census *counting.Census, exact bool) (r *Reckoning, err error) {
-	kept := &d.reckoning
-	if census != v.Census {
+// evaluate returns an evaluation that knows the numbers at a stage, whose steps are the first n claims. If exact, its statuses are that stage's too.
+func (d *StepCache) evaluate(v *View, s *Stage, n int, signerTable *counting.SignerTable, exact bool) (r *Evaluation, err error) {
+	kept := &d.evaluation
+	if signerTable != v.SignerTable {
 		kept = &d.past
 	}
 	if exact && *kept != nil && (*kept).Settled() > s.End {
 		kept = &d.behind
 	}
 	r = *kept
-	keep := (census == v.Census || census == v.past[census.Heeded()]) && (r == nil || r.edition <= v.Tally.Edition)
-	if keep && r != nil && r.edition == v.Tally.Edition && r.heeded == census.Heeded() && r.Start() <= s.End && (!exact || r.Settled() <= s.End) {
-		if extended, err := d.extend(v, r, census, n, s.End, 16*n+256); err != nil || extended {
+	keep := (signerTable == v.SignerTable || signerTable == v.past[signerTable.Applied()]) && (r == nil || r.edition <= v.Tally.Edition)
+	if keep && r != nil && r.edition == v.Tally.Edition && r.applied == signerTable.Applied() && r.Start() <= s.End && (!exact || r.Settled() <= s.End) {
+		if extended, err := d.extend(v, r, signerTable, n, s.End, 16*n+256); err != nil || extended {
 			return r, err
 		}
 	}
-	r = &Reckoning{edition: v.Tally.Edition, heeded: census.Heeded(), end: s.End}
+	r = &Evaluation{edition: v.Tally.Edition, applied: signerTable.Applied(), end: s.End}
 	if n > 0 && !slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool { return c.Trace != 0 }) {
-		r.end = d.Claims[n-1].Seq + 1 // so that it serves the readers of earlier moments too
+		r.end = d.Claims[n-1].Seq + 1 // so that it serves the readers of earlier snapshots too
 	}
-	r.Reckoning = counting.Reckon(d.Claims[:n], r.end, d.facts(v, r, census, &err))
+	r.Evaluation = counting.Evaluate(d.Claims[:n], r.end, d.facts(v, r, signerTable, &err))
 	if keep && err == nil {
 		*kept = r
 	}
 	return r, err
 }
 
-// ReckonOnwards returns a reckoning that knows every change from a stage up to a seq, below which are the first n claims.
-func (d *Dossier) ReckonOnwards(v *View, s *Stage, n int, end uint64, census *counting.Census) (*Reckoning, error) {
-	r, err := d.reckon(v, s, d.below(s.End), census, false)
+// EvaluateOnwards returns an evaluation that knows every change from a stage up to a seq, below which are the first n claims.
+func (d *StepCache) EvaluateOnwards(v *View, s *Stage, n int, end uint64, signerTable *counting.SignerTable) (*Evaluation, error) {
+	r, err := d.evaluate(v, s, d.below(s.End), signerTable, false)
 	if err == nil {
-		_, err = d.extend(v, r, census, n, end, math.MaxInt32)
+		_, err = d.extend(v, r, signerTable, n, end, math.MaxInt32)
 	}
 	return r, err
 }
 
-// extend brings a reckoning up to a seq, unless that means heeding more than so many retractions.
-func (d *Dossier) extend(v *View, r *Reckoning, census *counting.Census, n int, end uint64, most int) (extended bool, err error) {
+// extend brings an evaluation up to a seq, unless that means applying more than so many retractions.
+func (d *StepCache) extend(v *View, r *Evaluation, signerTable *counting.SignerTable, n int, end uint64, most int) (extended bool, err error) {
 	defer func() {
 		if err != nil {
-			d.reckoning, d.past, d.behind = nil, nil, nil // it may have been told wrong facts
+			d.evaluation, d.past, d.behind = nil, nil, nil // it may have been told wrong facts
 		}
 	}()
 	if end <= r.end {
 		return true, nil
 	}
-	facts, from := d.facts(v, r, census, &err), r.end
+	facts, from := d.facts(v, r, signerTable, &err), r.end
 	if !r.concludes && !slices.ContainsFunc(d.Claims[r.Len():n], func(c counting.Claim) bool { return c.Trace != 0 }) {
 		from = end
 	}
@@ -87,7 +87,7 @@ func (d *Dossier) extend(v *View, r *Reckoning, census *counting.Census, n int, 
 			taken++
 		}
 		r.Extend(d.Claims[:taken], facts)
-		if origin := v.Census.Origin(retraction.Signer); r.MayRestOn(origin, retraction.Finding) {
+		if origin := v.SignerTable.Origin(retraction.Signer); r.MayRestOn(origin, retraction.Finding) {
 			r.forget(origin)
 			r.Revise(origin, retraction.Finding, retraction.Seq, facts)
 		}
@@ -119,18 +119,18 @@ func (v *View) retractionsBetween(from, to uint64, most int) (_ []tally.Retracti
 	return a.list[below(from):below(to)], to <= a.to, err
 }
 
-// facts answers a reckoning's questions. It leaves any error in *err.
-func (d *Dossier) facts(v *View, r *Reckoning, census *counting.Census, err *error) counting.Facts {
-	return counting.Facts{Census: census, Order: d.order(v, err), OwnTime: v.ownTime(err), Basis: func(c *counting.Claim, end uint64) *counting.Basis {
-		b, walkErr := r.basis(v, &d.runs, c, census, end)
+// facts answers an evaluation's questions. It leaves any error in *err.
+func (d *StepCache) facts(v *View, r *Evaluation, signerTable *counting.SignerTable, err *error) counting.Facts {
+	return counting.Facts{SignerTable: signerTable, Order: d.order(v, err), OwnTime: v.ownTime(err), Basis: func(c *counting.Claim, end uint64) *counting.Basis {
+		b, walkErr := r.basis(v, &d.runs, c, signerTable, end)
 		*err = cmp.Or(*err, walkErr)
 		return b
 	}}
 }
 
 // RetractionOf returns the id of the retraction behind a claim that is Retracted.
-func (d *Dossier) RetractionOf(v *View, r *Reckoning, i int) (id claim.ID, err error) {
-	i = r.Retraction(i, d.facts(v, r, v.Census, &err))
+func (d *StepCache) RetractionOf(v *View, r *Evaluation, i int) (id claim.ID, err error) {
+	i = r.Retraction(i, d.facts(v, r, v.SignerTable, &err))
 	if err != nil {
 		return id, err
 	}
@@ -138,7 +138,7 @@ func (d *Dossier) RetractionOf(v *View, r *Reckoning, i int) (id claim.ID, err e
 }
 
 // span is Span, which goes over every claim, remembered.
-func (r *Reckoning) span() (first, last uint64) {
+func (r *Evaluation) span() (first, last uint64) {
 	if r.spanned != r.Settled() {
 		r.first, r.last = r.Span()
 		r.spanned = r.Settled()
@@ -146,18 +146,18 @@ func (r *Reckoning) span() (first, last uint64) {
 	return r.first, r.last
 }
 
-// AllFates is Fates, remembered. The caller must not change them.
-func (r *Reckoning) AllFates() []counting.Fate {
+// AllStatuses is Statuses, remembered. The caller must not change them.
+func (r *Evaluation) AllStatuses() []counting.Status {
 	if r.listed != r.Settled() {
-		r.fates, r.listed = r.Fates(), r.Settled()
+		r.statuses, r.listed = r.Statuses(), r.Settled()
 	}
-	return r.fates
+	return r.statuses
 }
 
-// WithReckoning calls fn with the fates of a finding's claims at a stage.
-func (v *View) WithReckoning(s *Stage, census *counting.Census, fn func(*Dossier, *Reckoning) error) error {
-	return v.WithDossier(s, func(d *Dossier, n int) error {
-		r, err := d.reckon(v, s, n, census, true)
+// WithEvaluation calls fn with the statuses of a finding's claims at a stage.
+func (v *View) WithEvaluation(s *Stage, signerTable *counting.SignerTable, fn func(*StepCache, *Evaluation) error) error {
+	return v.WithStepCache(s, func(d *StepCache, n int) error {
+		r, err := d.evaluate(v, s, n, signerTable, true)
 		if err != nil {
 			return err
 		}
@@ -166,7 +166,7 @@ func (v *View) WithReckoning(s *Stage, census *counting.Census, fn func(*Dossier
 }
 
 // order is view.order, which remembers the start of each hash that it reads. All the claims of one import have one clock, and may be judged many times.
-func (d *Dossier) order(v *View, err *error) counting.Order {
+func (d *StepCache) order(v *View, err *error) counting.Order {
 	byID := v.Order(err)
 	start := func(seq uint64) uint64 {
 		start, known := d.hashes[seq]

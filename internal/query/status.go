@@ -22,66 +22,66 @@ func (v *View) judge(r *Resolved, source *tally.Row) error {
 	if err != nil {
 		return err
 	}
-	fate, err := v.fateAlone(source, withdrawal)
+	status, err := v.statusAlone(source, withdrawal)
 	if err != nil {
 		return err
 	}
-	if j, known := v.judged[r.ID]; known && fate == counting.Stands {
-		fate, r.CopyOf = j.fate, j.original
-	} else if r.Hops == 0 && fate == counting.Stands && source.HasRun() {
-		fate, r.CopyOf, err = v.fateAmongOthers(source)
+	if j, known := v.judged[r.ID]; known && status == counting.Stands {
+		status, r.CopyOf = j.status, j.original
+	} else if r.Hops == 0 && status == counting.Stands && source.HasRun() {
+		status, r.CopyOf, err = v.statusAmongOthers(source)
 	}
-	if r.WithdrawnBy = cmp.Or(withdrawers[withdrawal], withdrawers[fate]); r.WithdrawnBy != "" {
+	if r.WithdrawnBy = cmp.Or(withdrawers[withdrawal], withdrawers[status]); r.WithdrawnBy != "" {
 		r.Retracted = true
 	}
 	if r.Hops == 0 {
-		r.Stands, r.Why = fate == counting.Stands, Reasons[fate]
+		r.Stands, r.Why = status == counting.Stands, Reasons[status]
 	}
 	return err
 }
 
-// fateAlone returns the fate of an observation or derivation, but for other origins' claims.
-func (v *View) fateAlone(r *tally.Row, withdrawal counting.Fate) (fate counting.Fate, err error) {
+// statusAlone returns the status of an observation or derivation, but for other origins' claims.
+func (v *View) statusAlone(r *tally.Row, withdrawal counting.Status) (status counting.Status, err error) {
 	if r.Role != counting.Own {
 		return counting.Inert, nil
 	}
-	fate = withdrawal
-	if v.Census.Revoked(r.Signer) {
-		fate = counting.Revoked
+	status = withdrawal
+	if v.SignerTable.Revoked(r.Signer) {
+		status = counting.Revoked
 	}
 	if !r.Concludes() {
-		return fate, nil
+		return status, nil
 	}
 	s, err := v.Index.StepOf(r)
-	if err != nil || !s.Trace.NeedsWalk() && (fate != counting.Stands || !v.Tally.MayHaveWithdrawn(v.Census, r.Signer)) {
-		return fate, err
+	if err != nil || !s.Trace.NeedsWalk() && (status != counting.Stands || !v.Tally.MayHaveWithdrawn(v.SignerTable, r.Signer)) {
+		return status, err
 	}
-	b, err := new(walks).basis(v, new(runNames), &s.Claim, v.Census, v.Head.Claims)
-	if fate == counting.Stands || b.Fate == counting.Inert {
-		fate = b.Fate
+	b, err := new(walks).basis(v, new(runNames), &s.Claim, v.SignerTable, v.Head.Claims)
+	if status == counting.Stands || b.Status == counting.Inert {
+		status = b.Status
 	}
-	return fate, err
+	return status, err
 }
 
-// fateAmongOthers returns the fate of a claim that would stand alone, and what it is a copy of, if anything.
-// Both may be of a later moment, by which it has been withdrawn.
-func (v *View) fateAmongOthers(r *tally.Row) (fate counting.Fate, o Original, err error) {
+// statusAmongOthers returns the status of a claim that would stand alone, and what it is a copy of, if anything.
+// Both may be of a later snapshot, by which it has been withdrawn.
+func (v *View) statusAmongOthers(r *tally.Row) (status counting.Status, o Original, err error) {
 	s, err := v.Latest(r.Finding)
 	if err != nil || s.Own.Size <= 1 || !s.Shared && !s.Head.Thinned() {
 		return counting.Stands, o, err
 	}
-	err = v.withFateOf(&s, r.Seq, func(v *View, d *Dossier, reckoned *Reckoning, i int) (err error) {
-		if fate = reckoned.Fate(i); fate == counting.Copied {
-			o, err = d.Original(v, reckoned, i)
+	err = v.withStatusOf(&s, r.Seq, func(v *View, d *StepCache, evaluated *Evaluation, i int) (err error) {
+		if status = evaluated.Status(i); status == counting.Copied {
+			o, err = d.Original(v, evaluated, i)
 		}
 		return err
 	})
-	return fate, o, err
+	return status, o, err
 }
 
-// judgement is what fateAmongOthers gives.
+// judgement is what statusAmongOthers gives.
 type judgement struct {
-	fate     counting.Fate
+	status   counting.Status
 	original Original
 }
 
@@ -107,21 +107,21 @@ func (v *View) judgeRuns(ids []claim.ID) (map[claim.ID]judgement, error) {
 	slices.SortFunc(rows, func(a, b withRun) int { return cmp.Compare(a.Finding, b.Finding) })
 	judged := make(map[claim.ID]judgement, len(rows))
 	for _, r := range rows {
-		fate, original, err := v.fateAmongOthers(&r.Row)
+		status, original, err := v.statusAmongOthers(&r.Row)
 		if err != nil {
 			return nil, err
 		}
-		judged[r.id] = judgement{fate, original}
+		judged[r.id] = judgement{status, original}
 	}
 	return judged, nil
 }
 
-func (d *Dossier) Original(v *View, r *Reckoning, copied int) (o Original, err error) {
+func (d *StepCache) Original(v *View, r *Evaluation, copied int) (o Original, err error) {
 	i, runs := r.Original(copied, v.Order(&err))
 	if err != nil {
 		return o, err
 	}
-	o.Origin, o.Run = v.Census.Name(d.Claims[i].Enrolment), d.runs.name(runs[0])
+	o.Origin, o.Run = v.SignerTable.Name(d.Claims[i].Enrolment), d.runs.name(runs[0])
 	for _, run := range runs {
 		o.Run = min(o.Run, d.runs.name(run))
 	}
@@ -130,7 +130,7 @@ func (d *Dossier) Original(v *View, r *Reckoning, copied int) (o Original, err e
 }
 
 func (v *View) judgeResolve(r *Resolved, source *tally.Row) error {
-	if v.Census.Voided(source.Signer, source.At, source.At) {
+	if v.SignerTable.Voided(source.Signer, source.At, source.At) {
 		r.Retracted, r.WithdrawnBy = true, ByVoid
 		return nil
 	}
@@ -138,10 +138,10 @@ func (v *View) judgeResolve(r *Resolved, source *tally.Row) error {
 	if err != nil {
 		return err
 	}
-	return v.WithDossier(&s, func(d *Dossier, n int) error {
+	return v.WithStepCache(&s, func(d *StepCache, n int) error {
 		r.Retracted = slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool {
 			c.Target = source.Signer
-			return c.Role == counting.Reopening && c.Parent == source.Seq && v.Census.Honours(&c)
+			return c.Role == counting.Reopening && c.Parent == source.Seq && v.SignerTable.Honours(&c)
 		})
 		if r.Retracted {
 			r.WithdrawnBy = ByRetraction
@@ -152,16 +152,16 @@ func (v *View) judgeResolve(r *Resolved, source *tally.Row) error {
 
 var errOvertaken = errors.New("a reader of a later moment came first")
 
-// withFateOf calls fn with the place of one of a finding's steps in a reckoning of this moment or a later one. Publishers
-// to a busy finding overtake each other all the time, and to go back to an earlier moment would mean going over all of it.
-func (v *View) withFateOf(s *Stage, seq uint64, fn func(v *View, d *Dossier, r *Reckoning, i int) error) error {
+// withStatusOf calls fn with the place of one of a finding's steps in an evaluation of this snapshot or a later one. Publishers
+// to a busy finding overtake each other all the time, and to go back to an earlier snapshot would mean going over all of it.
+func (v *View) withStatusOf(s *Stage, seq uint64, fn func(v *View, d *StepCache, r *Evaluation, i int) error) error {
 	const mostTries = 8
 	try := func(v *View, s *Stage, last bool) error {
-		return v.WithDossier(s, func(d *Dossier, n int) error {
-			if !last && d.reckoning != nil && d.reckoning.Settled() > s.End {
+		return v.WithStepCache(s, func(d *StepCache, n int) error {
+			if !last && d.evaluation != nil && d.evaluation.Settled() > s.End {
 				return errOvertaken
 			}
-			r, err := d.reckon(v, s, n, v.Census, true)
+			r, err := d.evaluate(v, s, n, v.SignerTable, true)
 			if err != nil {
 				return err
 			}

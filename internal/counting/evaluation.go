@@ -17,25 +17,25 @@ type Numbers struct {
 // None is the index of no claim.
 const None = -1
 
-// Facts is what a Reckoning asks about its claims.
+// Facts is what an Evaluation asks about its claims.
 type Facts struct {
-	Census *Census
-	Order  Order
-	// Basis returns a conclusion's, heeding the retractions below a seq.
+	SignerTable *SignerTable
+	Order       Order
+	// Basis returns a conclusion's, applying the retractions below a seq.
 	Basis func(c *Claim, end uint64) *Basis
 	// OwnTime returns a derivation's.
 	OwnTime func(*Claim) uint64
 }
 
-// Reckoning works out the fates of one finding's claims. It starts from those below some
+// Evaluation works out the statuses of one finding's claims. It starts from those below some
 // seq, and then follows the order of acceptance, remembering the numbers as they change.
 //
 // A claim that comes after all those that it shares a run with costs a constant. Another, or
 // a retraction, costs as much as its origin's claims and those that runs link to them.
 //
 // Invariant: a claim that is not Live never becomes so. Only a record could do that, and
-// each edition of the records has a Reckoning of its own.
-type Reckoning struct {
+// each edition of the records has an Evaluation of its own.
+type Evaluation struct {
 	states   []state
 	origins  map[uint32]*origin
 	nodes    map[uint32]int // witnesses
@@ -46,7 +46,7 @@ type Reckoning struct {
 	named    map[uint64]int32 // by its parent's seq, the latest Timed retraction that may not be later than that
 	resolves []int32          // those that are not withdrawn
 	numbers  Numbers
-	// memberBars is nil unless several findings are reckoned as one.
+	// memberBars is nil unless several findings are evaluated as one.
 	memberBars map[originInMember]*bars
 
 	history []change // the first is the start
@@ -54,19 +54,19 @@ type Reckoning struct {
 	weight  int      // of the bases, in bytes
 
 	claims []Claim
-	// facts holds a copy of the census, since the caller's may lie in something large, and the rest only during a call.
-	facts  Facts
-	census Census
-	lone   Basis // see basisOf
+	// facts holds a copy of the signer table, since the caller's may lie in something large, and the rest only during a call.
+	facts       Facts
+	signerTable SignerTable
+	lone        Basis // see basisOf
 }
 
 type state struct {
 	basis    *Basis // of a conclusion
 	inOrigin int32  // the next in its origin's list
 	visit    uint32 // see runs
-	fate     Fate
+	status   Status
 	// withdrawn is Voided or Retracted if a void or a retraction covers the claim itself, Own or not.
-	withdrawn Fate
+	withdrawn Status
 	open      bool
 }
 
@@ -85,9 +85,9 @@ type change struct {
 	Numbers
 }
 
-// Reckon returns the reckoning of some claims, which are all of a finding's below a seq, in order of acceptance.
-func Reckon(claims []Claim, end uint64, facts Facts) *Reckoning {
-	r := &Reckoning{
+// Evaluate returns the evaluation of some claims, which are all of a finding's below a seq, in order of acceptance.
+func Evaluate(claims []Claim, end uint64, facts Facts) *Evaluation {
+	r := &Evaluation{
 		states: make([]state, 0, len(claims)), origins: map[uint32]*origin{}, nodes: map[uint32]int{}, numbers: Numbers{Resolve: None},
 	}
 	defer r.borrow(facts)()
@@ -98,10 +98,10 @@ func Reckon(claims []Claim, end uint64, facts Facts) *Reckoning {
 	return r
 }
 
-// Extend takes in the claims beyond those that it has, which must come first. The census
-// may have more enrolments than before, but must heed the same records. Any retraction that
+// Extend takes in the claims beyond those that it has, which must come first. The signer table
+// may have more enrolments than before, but must apply the same records. Any retraction that
 // was accepted between two of them must be given to Revise between them.
-func (r *Reckoning) Extend(claims []Claim, facts Facts) {
+func (r *Evaluation) Extend(claims []Claim, facts Facts) {
 	if len(claims) <= len(r.states) {
 		return
 	}
@@ -114,26 +114,26 @@ func (r *Reckoning) Extend(claims []Claim, facts Facts) {
 }
 
 // MayRestOn reports whether any conclusion of an origin may rest on a finding.
-func (r *Reckoning) MayRestOn(origin uint32, finding uint64) bool {
+func (r *Evaluation) MayRestOn(origin uint32, finding uint64) bool {
 	o := r.origins[origin]
 	return o != nil && o.trace.MayRestOn(finding)
 }
 
-// Revise heeds a claim that may have withdrawn some of an origin's, in a finding of which MayRestOn is true.
-func (r *Reckoning) Revise(origin uint32, finding, seq uint64, facts Facts) {
+// Revise applies a claim that may have withdrawn some of an origin's, in a finding of which MayRestOn is true.
+func (r *Evaluation) Revise(origin uint32, finding, seq uint64, facts Facts) {
 	defer r.borrow(facts)()
-	var shaken []int32
+	var affected []int32
 	for i := r.origins[origin].claims; i != None; i = r.states[i].inOrigin {
-		if r.states[i].fate.Live() && r.claims[i].Trace.MayRestOn(finding) {
-			shaken = append(shaken, i)
+		if r.states[i].status.Live() && r.claims[i].Trace.MayRestOn(finding) {
+			affected = append(affected, i)
 		}
 	}
-	for _, i := range slices.Backward(shaken) { // each is then most likely to build on the last
+	for _, i := range slices.Backward(affected) { // each is then most likely to build on the last
 		r.leaveRuns(i)
 		b := facts.Basis(&r.claims[i], seq+1)
 		r.states[i].basis = b
 		if len(b.uses) == 0 {
-			r.settle(i, b.Fate)
+			r.settle(i, b.Status)
 		} else {
 			r.disturb(i)
 		}
@@ -141,13 +141,13 @@ func (r *Reckoning) Revise(origin uint32, finding, seq uint64, facts Facts) {
 	r.note(seq + 1)
 }
 
-func (r *Reckoning) borrow(facts Facts) (giveBack func()) {
-	r.facts, r.census = facts, *facts.Census
+func (r *Evaluation) borrow(facts Facts) (giveBack func()) {
+	r.facts, r.signerTable = facts, *facts.SignerTable
 	return func() { r.facts = Facts{} }
 }
 
 // note finishes the work that is due, and records the numbers.
-func (r *Reckoning) note(end uint64) {
+func (r *Evaluation) note(end uint64) {
 	r.judgeDisturbed()
 	r.reseat()
 	if r.numbers.Resolve == None {
@@ -160,13 +160,13 @@ func (r *Reckoning) note(end uint64) {
 }
 
 // take takes in the next claim.
-func (r *Reckoning) take(end uint64, atOnce bool) {
+func (r *Evaluation) take(end uint64, atOnce bool) {
 	i := int32(len(r.states))
 	r.states = append(r.states, state{inOrigin: None})
 	switch c := &r.claims[i]; {
 	case c.Role == Own, c.Key != 0:
 		r.state(i, end, atOnce)
-	case c.Role == Retraction && r.census.Honours(c):
+	case c.Role == Retraction && r.signerTable.Honours(c):
 		r.retract(i)
 	case c.Role == Resolution:
 		r.resolve(i)
@@ -176,8 +176,8 @@ func (r *Reckoning) take(end uint64, atOnce bool) {
 	r.withdrawRepeats()
 }
 
-func (r *Reckoning) originOf(i int32) *origin {
-	n := r.census.Origin(r.claims[i].Enrolment)
+func (r *Evaluation) originOf(i int32) *origin {
+	n := r.signerTable.Origin(r.claims[i].Enrolment)
 	o := r.origins[n]
 	if o == nil {
 		o = &origin{claims: None, witness: None, method: None, bars: bars{None, None}}
@@ -186,14 +186,14 @@ func (r *Reckoning) originOf(i int32) *origin {
 	return o
 }
 
-func (r *Reckoning) before(i, j int32) bool { return r.facts.Order(&r.claims[i], &r.claims[j]) < 0 }
+func (r *Evaluation) before(i, j int32) bool { return r.facts.Order(&r.claims[i], &r.claims[j]) < 0 }
 
-func (r *Reckoning) sameOrigin(i, j int32) bool {
-	return r.census.Origin(r.claims[i].Enrolment) == r.census.Origin(r.claims[j].Enrolment)
+func (r *Evaluation) sameOrigin(i, j int32) bool {
+	return r.signerTable.Origin(r.claims[i].Enrolment) == r.signerTable.Origin(r.claims[j].Enrolment)
 }
 
 // basisOf returns an Own claim's basis. That of an observation is good until the next call.
-func (r *Reckoning) basisOf(i int32) *Basis {
+func (r *Evaluation) basisOf(i int32) *Basis {
 	if b := r.states[i].basis; b != nil {
 		return b
 	}
@@ -207,7 +207,7 @@ func (r *Reckoning) basisOf(i int32) *Basis {
 }
 
 // state takes in an observation or a derivation.
-func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
+func (r *Evaluation) state(i int32, end uint64, atOnce bool) {
 	c, s, o := &r.claims[i], &r.states[i], r.originOf(i)
 	if c.Trace != 0 {
 		s.basis, o.trace = r.facts.Basis(c, end), o.trace.Join(c.Trace)
@@ -215,12 +215,12 @@ func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
 	}
 	own := r.isOwn(i)
 	switch {
-	case r.census.Revoked(c.Enrolment):
+	case r.signerTable.Revoked(c.Enrolment):
 		if own {
-			s.fate = Revoked
+			s.status = Revoked
 		}
 		return
-	case r.census.Voided(c.Enrolment, c.At, c.At):
+	case r.signerTable.Voided(c.Enrolment, c.At, c.At):
 		r.withdraw(i, Voided)
 		return
 	case own:
@@ -237,17 +237,17 @@ func (r *Reckoning) state(i int32, end uint64, atOnce bool) {
 }
 
 // isOwn reports whether a claim is an observation or a conclusion, by its walk too.
-func (r *Reckoning) isOwn(i int32) bool {
-	return r.claims[i].Role == Own && r.basisOf(i).Fate != Inert
+func (r *Evaluation) isOwn(i int32) bool {
+	return r.claims[i].Role == Own && r.basisOf(i).Status != Inert
 }
 
 // enliven judges a new claim that is not withdrawn. Unless that is done at once, one with runs waits for note.
-func (r *Reckoning) enliven(i int32, atOnce bool) {
+func (r *Evaluation) enliven(i int32, atOnce bool) {
 	if b := r.basisOf(i); len(b.uses) == 0 {
-		r.settle(i, b.Fate)
+		r.settle(i, b.Status)
 		return
 	}
-	r.states[i].fate = Copied
+	r.states[i].status = Copied
 	if changesOthers := r.joinRuns(i); !atOnce || changesOthers || r.isFresh(i) && !r.isLastUser(i) {
 		r.disturb(i)
 	} else {
@@ -255,10 +255,10 @@ func (r *Reckoning) enliven(i int32, atOnce bool) {
 	}
 }
 
-// settle gives an Own claim a fate, and keeps the numbers in step.
-func (r *Reckoning) settle(i int32, fate Fate) {
+// settle gives an Own claim a status, and keeps the numbers in step.
+func (r *Evaluation) settle(i int32, status Status) {
 	s, o := &r.states[i], r.originOf(i)
-	stood, stands := s.fate == Stands, fate == Stands
+	stood, stands := s.status == Stands, status == Stands
 	open := stands && r.numbers.Resolve != None && r.lateness(i) > r.claims[r.numbers.Resolve].At
 	if stood != stands {
 		o.standing = tick(o.standing, stands, &r.numbers.Count)
@@ -271,7 +271,7 @@ func (r *Reckoning) settle(i int32, fate Fate) {
 	if s.open != open {
 		o.open = tick(o.open, open, &r.numbers.Open)
 	}
-	s.fate, s.open = fate, open
+	s.status, s.open = status, open
 }
 
 // tick returns one more or fewer claims of a group, and keeps a count of the groups that have any.
@@ -288,26 +288,26 @@ func tick(claims int, up bool, groups *int32) int {
 }
 
 // Len returns how many claims have been taken in.
-func (r *Reckoning) Len() int { return len(r.states) }
+func (r *Evaluation) Len() int { return len(r.states) }
 
-// Start returns the seq that Reckon was given.
-func (r *Reckoning) Start() uint64 { return r.history[0].end }
+// Start returns the seq that Evaluate was given.
+func (r *Evaluation) Start() uint64 { return r.history[0].end }
 
-// Settled returns the seq from which on no fate has changed.
-func (r *Reckoning) Settled() uint64 { return r.settled }
+// Settled returns the seq from which on no status has changed.
+func (r *Evaluation) Settled() uint64 { return r.settled }
 
-// Bytes returns about how much memory the reckoning takes.
-func (r *Reckoning) Bytes() int {
+// Bytes returns about how much memory the evaluation takes.
+func (r *Evaluation) Bytes() int {
 	return r.weight + 32*len(r.states) + 24*len(r.history) + 64*len(r.origins) + 48*len(r.byNumber) + 64*len(r.byKey) + 48*len(r.memberBars)
 }
 
 // Before returns the numbers as they were among the claims below a seq, which is at least Start.
-func (r *Reckoning) Before(end uint64) Numbers {
+func (r *Evaluation) Before(end uint64) Numbers {
 	return r.history[r.changesBefore(end)-1].Numbers
 }
 
 // Between yields each change that the claims of [from, to) made: the seq from which it holds, and the numbers. from is at least Start.
-func (r *Reckoning) Between(from, to uint64) iter.Seq2[uint64, Numbers] {
+func (r *Evaluation) Between(from, to uint64) iter.Seq2[uint64, Numbers] {
 	return func(yield func(uint64, Numbers) bool) {
 		for i := r.changesBefore(from); i < len(r.history) && r.history[i].end <= to; i++ {
 			if last := i+1 == len(r.history) || r.history[i+1].end > r.history[i].end; last && !yield(r.history[i].end, r.history[i].Numbers) {
@@ -317,30 +317,30 @@ func (r *Reckoning) Between(from, to uint64) iter.Seq2[uint64, Numbers] {
 	}
 }
 
-func (r *Reckoning) changesBefore(end uint64) int {
+func (r *Evaluation) changesBefore(end uint64) int {
 	return sort.Search(len(r.history), func(i int) bool { return r.history[i].end > end })
 }
 
-// Fate returns the fate of the claim at an index.
-func (r *Reckoning) Fate(i int) Fate { return r.states[i].fate }
+// Status returns the status of the claim at an index.
+func (r *Evaluation) Status(i int) Status { return r.states[i].status }
 
-// Fates returns every claim's fate.
-func (r *Reckoning) Fates() []Fate {
-	fates := make([]Fate, len(r.states))
-	for i := range fates {
-		fates[i] = r.states[i].fate
+// Statuses returns every claim's status.
+func (r *Evaluation) Statuses() []Status {
+	statuses := make([]Status, len(r.states))
+	for i := range statuses {
+		statuses[i] = r.states[i].status
 	}
-	return fates
+	return statuses
 }
 
 // Span returns the earliest and latest At of the standing claims, or zeros.
-func (r *Reckoning) Span() (first, last uint64) {
+func (r *Evaluation) Span() (first, last uint64) {
 	found := false
 	for i := range r.states {
 		at := r.claims[i].At
-		if r.states[i].fate == Stands && !found {
+		if r.states[i].status == Stands && !found {
 			first, last, found = at, at, true
-		} else if r.states[i].fate == Stands {
+		} else if r.states[i].status == Stands {
 			first, last = min(first, at), max(last, at)
 		}
 	}

@@ -15,17 +15,17 @@ func (c *Copies) Unspread() []wire.Prefix {
 	return c.unspread
 }
 
-// Lone returns at least the number of acknowledged claims that only this disk holds.
-func (c *Copies) Lone() uint64 {
+// UnderReplicated returns at least the number of acknowledged claims that only this disk holds.
+func (c *Copies) UnderReplicated() uint64 {
 	if c.makingUp != nil { // the audit that began with it goes over the same claims
-		return max(c.lone, c.audit.Lone())
+		return max(c.underReplicated, c.audit.UnderReplicated())
 	}
-	return c.lone + c.audit.Lone()
+	return c.underReplicated + c.audit.UnderReplicated()
 }
 
-// doubtLog counts the whole log as lone, until a handover has made up for it.
+// doubtLog counts the whole log as under-replicated, until a handover has made up for it.
 func (c *Copies) doubtLog() {
-	c.lone += c.host.Head()
+	c.underReplicated += c.host.Head()
 }
 
 // noteDepartures doubts the whole log when any permanent node leaves the roster, or comes to share this one's zone, since no node
@@ -37,37 +37,37 @@ func (c *Copies) noteDepartures() {
 		c.doubtLog()
 	} else if r != c.followed && c.peers.Placement().Narrows(c.followed) {
 		c.doubtLog()
-		c.lone += uint64(c.store.Waiting())
+		c.underReplicated += uint64(c.store.Waiting())
 	}
 	c.followed = r
 }
 
-// makeUp begins the audit or the handover that is due. The pool is listed before the log is handed over, so a lone claim
+// makeUp begins the audit or the handover that is due. The pool is listed before the log is handed over, so an under-replicated claim
 // is in one or the other.
 func (c *Copies) makeUp() {
-	lone, known := c.lone, len(c.unspread)
-	switch needed := lone > 0 && c.makingUp == nil; {
+	underReplicated, known := c.underReplicated, len(c.unspread)
+	switch needed := underReplicated > 0 && c.makingUp == nil; {
 	case c.audit.Listing():
 	case needed && c.store.Waiting() == 0:
-		c.handOverLog(lone, known)
+		c.handOverLog(underReplicated, known)
 	case needed && c.audit.Due(true):
 		c.audit.Begin(func(stillOpen uint64) {
-			c.lone += stillOpen
-			c.handOverLog(lone+stillOpen, known)
+			c.underReplicated += stillOpen
+			c.handOverLog(underReplicated+stillOpen, known)
 		})
 	case !needed && c.store.Waiting() > 0 && c.audit.Due(c.audit.Outdated()):
 		c.audit.Begin(nil)
 	}
 }
 
-// handOverLog makes up for so many lone claims, and the first of the unspread ones.
+// handOverLog makes up for so many under-replicated claims, and the first of the unspread ones.
 // An ephemeral node needs two holders for that.
-func (c *Copies) handOverLog(lone uint64, known int, holders ...identity.Node) {
+func (c *Copies) handOverLog(underReplicated uint64, known int, holders ...identity.Node) {
 	c.makingUp = c.Handover.Log(holders, func() {
 		if c.links.Roster().Self.Ephemeral && len(holders) == 0 && !c.peers.Placement().Single {
-			c.handOverLog(lone, known, c.makingUp.Holder)
+			c.handOverLog(underReplicated, known, c.makingUp.Holder)
 			return
 		}
-		c.lone, c.unspread, c.makingUp = c.lone-lone, slices.Clone(c.unspread[known:]), nil
+		c.underReplicated, c.unspread, c.makingUp = c.underReplicated-underReplicated, slices.Clone(c.unspread[known:]), nil
 	})
 }
