@@ -59,4 +59,26 @@ We had six rules at one point, and then took each out in turn. Twelve simulated 
 
 The figures for 300 ms include the last change. [One patch](when-both-roots-fall-silent.patch) has both, and applies to 153d7ea7.
 
+## A 201 that the survivors lack
+
+In one run that killed both roots, the survivors lacked a claim that had got 201. That is allowed if its two copies were on the two roots. We checked that this is the cause, at 40d9b9e6.
+
+Real processes ran on four busy cores. Six callers published observations through each root, and one through each other node, each waiting for its last reply.
+After about a second both roots got SIGKILL, and publishing went on for half a second. We listed each survivor's ids once their digests agreed, started the roots again, and listed every node's.
+
+| | 7 nodes with one `host` | 8 nodes with one each |
+| --- | --- | --- |
+| Kills of both roots | 16 | 16 |
+| Claims that got 201 | 52,240 | 48,127 |
+| Of those, through a root | 24,533 | 21,292 |
+| Kills after which the survivors lacked some | 12 | 10 |
+| Claims that they lacked (most in one kill) | 472 (90) | 199 (77) |
+| **Of those, published through a survivor** | **0** | **0** |
+| **201s that any node lacked after the restart** | **0** | **0** |
+
+After every second kill we first started one root alone, taking the two in turn. That brought back all 301 claims that were lacking then, whichever root had published them.
+So the other root did hold the second copy. All digests agreed within 0.8 s of the first restart.
+
+The promise holds, but this is no rare corner: under load, the loss of both roots' disks at one instant would usually take some 201s. We killed processes, and cut no power.
+
 Topic: Spreading claims
