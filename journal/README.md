@@ -166,6 +166,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [A generated reference](design/a-generated-reference.md)
 - [Old names and commits](design/old-names-and-commits.md)
+- [One JSON library, one backoff, one cache, and the usual words](design/one-library-and-usual-words.md)
 - [One hash table, one reader of streams, one traffic package](design/one-of-each.md)
 
 ### Tests
@@ -237,6 +238,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Reviews and whole-lab checks
 
+- [A newcomer reads the short manual](measurements/a-newcomer-reads-the-short-manual.md)
 - [Reading the design as a newcomer](measurements/design-review.md)
 - [Failures after the new store](measurements/failures-after-the-new-store.md)
 - [The last check](measurements/final-check.md)

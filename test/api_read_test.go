@@ -162,7 +162,7 @@ func TestStatusAndDigest(t *testing.T) {
 	wantFields(t, get[any](a, "/v1/status"), "node version state claims pending digest connected roster synced_at peer_bytes_sent peer_bytes_received")
 	a.publish(observation("old"))
 	cut, first := history.Now().Add(time.Millisecond), l.Status(0)
-	same(t, "status", first, httpapi.Status{Node: "n0000", State: httpapi.Ready, Claims: 1, Digest: first.Digest, Connected: 1, Roster: 1, FeatureLevel: level(t)})
+	same(t, "status", first, httpapi.Status{Node: "n0000", Version: first.Version, State: httpapi.Ready, Claims: 1, Digest: first.Digest, Connected: 1, Roster: 1, FeatureLevel: level(t)})
 	older := l.Statuses(cut, 0)[0].Digest
 
 	a.publishAs(httpapi.Pending, relayOf(inventedID(1)))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -33,7 +34,10 @@ func statusTable(status client.Status) *terminal.Table {
 	table := new(terminal.Table)
 	table.Field("node", fmt.Sprintf("%s, version %s", status.Node, status.Version)+marks(mark(status.Ephemeral, "ephemeral")))
 	table.Row("feature level", status.FeatureLevel)
-	table.Field("zone", status.Zone+marks(mark(status.ZonesRequired, "the lab requires zones")))
+	if status.ZonesRequired {
+		status.Zone = cmp.Or(status.Zone, "none") + marks("the lab requires zones")
+	}
+	table.Field("zone", status.Zone)
 	table.Field("you are", status.Agent+marks(mark(status.ReadOnly, "read-only")))
 	if status.State == client.CatchingUp {
 		table.Field("state", "catching_up: it answers reads only with --stale")
