@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -102,6 +103,35 @@ func TestStoresKeepTheSameOfJoinedFindings(t *testing.T) {
 			w.equal("the two keep as much", overtaken || len(held) == len(heldAfresh), true)
 			w.keepOnly(held)
 			w.judgeJoinedCollection(before, w.oracle(w.claims), sweep)
+		}
+	})
+}
+
+func TestRecordsAfterTheMarkingLoseNothingOfJoinedFindings(t *testing.T) {
+	someSeeds(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, []int{3, 12}[seed%2]).withLinks()
+		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))
+		sweep.Policy.Witnesses = 2
+		for range 3 {
+			sweep.Far, sweep.Horizon = sweep.Horizon*min(seed%3, 1), w.now()
+			ingest(t, s, w.episode(80)...)
+			marked := sweep
+			marked.Meanwhile = func() {
+				w.withdraw()
+				for _, m := range w.claims {
+					if m.Kind == claim.Retract && w.rng.IntN(2) == 0 {
+						w.voidOnly(m)
+					}
+				}
+				s.SignersChanged()
+			}
+			collect(t, s, marked)
+			fresh := w.open(disktest.New())
+			ingest(t, fresh, w.claims...)
+			collect(t, fresh, sweep)
+			held := w.heldBy(s)
+			w.equal("what only a later marking keeps", len(only(w.heldBy(fresh), func(m *made) bool { return !held[m] })), 0)
+			w.keepOnly(held)
 		}
 	})
 }

@@ -35,16 +35,26 @@ type groups struct {
 	due  seqset.Set
 }
 
-// startGroups is called once the other rules have kept all that they do, and again when the records change.
+// startGroups is called once the other rules have kept all that they do.
 func (m *Marking) startGroups(ctx context.Context, claims Claims) error {
-	err := each(ctx, claims.EachBackedLink, func(link tally.Link) error {
-		m.groups.due.Add(link.Finding)
-		return nil
+	m.groups.started = true
+	anyLink := false
+	err := claims.EachBackedLink(func(tally.Link) bool {
+		anyLink = true
+		return false
 	})
+	if err != nil || !anyLink {
+		return err
+	}
+	atRisk, err := m.findingsAtRisk(ctx, claims)
 	if err != nil {
 		return err
 	}
-	m.groups.started, m.groups.noted = true, seqset.Set{}
+	for finding := range atRisk.From(0) {
+		if err := cmp.Or(m.groups.markAffected(claims, finding), ctx.Err()); err != nil {
+			return err
+		}
+	}
 	return m.finishWork(ctx, claims)
 }
 

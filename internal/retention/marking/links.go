@@ -42,20 +42,14 @@ func (m *Marking) startLinks(ctx context.Context, claims Claims) error {
 	err := each(ctx, claims.EachBackedLink, func(link tally.Link) error {
 		if link.Finding <= m.lastOld {
 			l.old[link.Finding] = link
+			l.due.Add(link.Finding)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	l.reconsider()
 	return m.finishWork(ctx, claims)
-}
-
-func (l *links) reconsider() {
-	for finding := range l.old {
-		l.due.Add(finding)
-	}
 }
 
 // greet takes a claim that came after Start.

@@ -84,8 +84,10 @@ type Marking struct {
 
 	// The work that is left: claims whose parents must stay, and findings whose deciders must.
 	children, undecided []uint64
-	// unchecked is the findings that are to be judged again, under new records.
-	unchecked seqset.Set
+	// After newRecords, the findings that are atRisk are unchecked until they have been judged again.
+	newRecords bool
+	atRisk     *seqset.Set
+	unchecked  seqset.Set
 
 	parents []uint64
 }
@@ -195,19 +197,11 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 		m.end = c.Seq + 1
 		return cmp.Or(m.greet(claims, c), m.far.greet(claims, c), m.links.greet(claims, c), m.applyJoined(claims, c), m.pinAffected(claims, c))
 	})
-	for err == nil && m.unchecked.Len() > 0 {
-		finding := m.unchecked.Max()
-		m.unchecked.Remove(finding)
-		if m.settled.Contains(finding) {
-			m.undecided = append(m.undecided, finding)
-		}
-		err = cmp.Or(m.pinIfCounted(claims, finding), ctx.Err())
+	if err == nil {
+		err = m.judgeAgain(ctx, claims)
 	}
 	if err == nil {
 		err = m.applyLateVoids(ctx, claims)
-	}
-	if err == nil && !m.groups.started {
-		err = m.startGroups(ctx, claims)
 	}
 	if err != nil {
 		return err
@@ -217,14 +211,6 @@ func (m *Marking) Follow(ctx context.Context, claims Claims) error {
 
 // KeepsTooMuch reports whether a finding has lost the count for which it stays whole, by a retraction in another since Start.
 func (m *Marking) KeepsTooMuch() bool { return m.fallen }
-
-// Reconsider has the next Follow allow for new voids and revocations. They can raise a finding's count or change
-// its deciders only if it has several steps, so that is far less work than another Start.
-func (m *Marking) Reconsider() {
-	m.unchecked, m.far.due = *m.several.Clone(), *m.far.staying.Clone()
-	m.links.reconsider()
-	m.groups.started = false
-}
 
 // finishWork applies every rule by which one claim keeps another, until they keep no more.
 func (m *Marking) finishWork(ctx context.Context, claims Claims) (err error) {

@@ -1,0 +1,17 @@
+# 1771: Frequent voids held up every drop
+
+CI found this. `TestExpiryThroughAllFaults` failed three times running with "the horizon stays".
+
+**A wrong guess.** The machine had 200 to 400 runnable threads each time, and the test had failed from starvation before, so we passed over the first two. The first, which had no links, may have been that.
+On ten cores of its own a marking of 165,000 claims still took 12 s, the same as on the busy machine.
+
+**What went wrong.** A void that comes after a marking makes it judge findings again. That covered every finding with several steps, and now every link and group too.
+A log of each task showed it: with 140,000 claims, following one second of new claims took 1.4 to 3 s. The test voids every 1 to 3 s, and a drop needs one quick pass, so drops came late or never.
+Judging groups again was a third of expiry's CPU, and judging them at the start another fifth.
+
+**The fix.** No rule can keep more of a finding that has no doomed claim. So a marking lists those that have one, once, and judges only them again. It starts on groups from the same list.
+The work now follows what is to be dropped, not what stays. A void still costs a pass over the old claims that have a key.
+
+`TestNewRecordsCostNothingForFindingsThatStayWhole` failed before. `TestRecordsAfterTheMarkingLoseNothingOfJoinedFindings` compares such a marking with a new one, and passed on 600 seeds.
+
+**Not chosen.** To give the test cores of its own in CI would not have helped, as that run showed.
