@@ -19,6 +19,8 @@ type order struct {
 	Start   *settings // answered with the child's address
 	Join    *joining  // answered once it is connected
 	Publish record    // unsigned; not answered
+	Preload []record  // for the broker; answered once it has them
+	Close   bool      // answered with its usage, once its store is closed
 	Measure bool      // answered with its usage so far
 }
 
@@ -26,6 +28,7 @@ type settings struct {
 	System string
 	Dir    string
 	Agents int
+	Copy   string // a store to start from
 }
 
 type joining struct {
@@ -70,6 +73,14 @@ func runChild() error {
 			if err = node.join(o.Join.Addresses); err == nil {
 				err = answers.Encode(answer{})
 			}
+		case o.Preload != nil:
+			if err = node.(*streamBroker).preload(o.Preload); err == nil {
+				err = answers.Encode(answer{})
+			}
+		case o.Close:
+			if err = closeStore(node, store); err == nil {
+				err = answers.Encode(measure(store))
+			}
 		case o.Measure:
 			err = answers.Encode(measure(store))
 		}
@@ -84,24 +95,34 @@ func start(s settings) (transport, *sink, error) {
 		node, err := startBroker(s.Dir)
 		return node, new(sink), err
 	}
+	if err := os.CopyFS(s.Dir, os.DirFS(s.Copy)); err != nil {
+		return nil, nil, err
+	}
 	store, err := openSink(s.Dir)
 	if err != nil {
 		return nil, nil, err
 	}
 	keys := newKeyring(s.Agents)
-	if s.System == jetStream || s.System == jetStreamPolled {
-		return &streamClient{keys: keys, store: store, polled: s.System == jetStreamPolled}, store, nil
+	if hasBroker(s.System) {
+		return &streamClient{keys: keys, store: store, polled: s.System != jetStream}, store, nil
 	}
 	node, err := startGossip(keys, store, s.System == gossipLean)
 	return node, store, err
 }
 
+func closeStore(node transport, store *sink) error {
+	b, isBroker := node.(*streamBroker)
+	if !isBroker {
+		return store.close()
+	}
+	b.server.Shutdown()
+	return nil
+}
+
 func measure(store *sink) answer {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on bad arguments
 	store.mu.Lock()
 	defer store.mu.Unlock()
-	a := answer{CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), Held: store.held, Latency: store.latency}
+	a := answer{CPU: rusageCPU(unix.RUSAGE_SELF), Held: store.held, Latency: store.latency}
 	// The kernel's own counters cost the system under test nothing to keep.
 	const descriptors = 512
 	for fd := range descriptors {

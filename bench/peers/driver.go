@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -20,7 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/tools/load"
 	"tallowreach.example/echomem/internal/tools/load/traffic"
 )
@@ -49,7 +49,7 @@ func (b *bench) spawn(ctx context.Context, procs int, s settings) (*process, err
 	}
 	cmd := exec.CommandContext(ctx, self, childArgument)
 	cmd.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS="+strconv.Itoa(procs))
-	if !b.lend {
+	if !b.lend && s.System != jetStreamLent {
 		cmd.Env = append(cmd.Env, libraryOnly)
 	}
 	cmd.Stderr = new(strings.Builder) // shown if it dies
@@ -121,25 +121,29 @@ func measureAll(all []*process) ([]answer, error) {
 
 // runOther measures a system other than echomem. Its processes are the nodes
 // and then, for JetStream, the broker.
-func (b *bench) runOther(ctx context.Context, system, dir string) (row, error) {
-	roles := slices.Repeat([]string{system}, b.nodes)
-	if system == jetStream || system == jetStreamPolled {
-		roles = append(roles, broker)
-	}
-	all := make([]*process, len(roles))
+func (b *bench) runOther(ctx context.Context, system, dir string) (r row, err error) {
+	all := make([]*process, b.nodes)
 	defer func() {
 		for _, p := range all {
 			p.stop()
 		}
 	}()
-	var group errgroup.Group
-	for i, role := range roles {
-		procs := b.procs
-		if role == broker {
-			procs = b.brokerProcs
+	var server *process
+	if hasBroker(system) {
+		server, err = b.spawn(ctx, b.brokerProcs, settings{System: broker, Dir: filepath.Join(dir, broker)})
+		all = append(all, server)
+		if err != nil {
+			return r, err
 		}
+	}
+	filled := filepath.Join(dir, "filled")
+	if err := b.fillOther(filled, server); err != nil {
+		return r, err
+	}
+	var group errgroup.Group
+	for i := range b.nodes {
 		group.Go(func() (err error) {
-			all[i], err = b.spawn(ctx, procs, settings{role, filepath.Join(dir, strconv.Itoa(i)), b.nodes * agentsPerNode})
+			all[i], err = b.spawn(ctx, b.procs, settings{system, filepath.Join(dir, strconv.Itoa(i)), b.nodes * agentsPerNode, filled})
 			return err
 		})
 	}
@@ -152,7 +156,19 @@ func (b *bench) runOther(ctx context.Context, system, dir string) (row, error) {
 	}); err != nil {
 		return row{}, err
 	}
-	return b.drive(ctx, all, start)
+	r, sent, err := b.drive(ctx, all, start)
+	if err != nil || r.Missing > 0 {
+		return r, err
+	}
+	held := float64(b.preload + sent)
+	tables, err := diskBytes(filepath.Join(dir, "0"), "*.sst")
+	r.Disk = tables / held
+	if err != nil || server == nil {
+		return r, err
+	}
+	stream, err := diskBytes(filepath.Join(dir, broker), "*")
+	r.Disk, r.Note = stream/held, fmt.Sprintf("%.0f B in each node's Pebble", tables/held)
+	return r, err
 }
 
 // neighbours returns the broker, or else the next node and a few random ones.
@@ -170,7 +186,12 @@ func (b *bench) neighbours(all []*process, i int) []string {
 
 // drive sends the traffic, then waits for it to be delivered. CPU and bytes
 // run from the end of the warm-up to the end of the traffic, as for echomem.
-func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row, error) {
+func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row, int, error) {
+	time.Sleep(time.Until(start))
+	resting, err := measureAll(all)
+	if err != nil {
+		return row{}, 0, err
+	}
 	var before []answer
 	var beforeErr error
 	var measuring sync.WaitGroup
@@ -181,9 +202,9 @@ func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row
 	sent, blockBytes, err := b.send(ctx, all, start)
 	measuring.Wait()
 	if err != nil {
-		return row{}, err
+		return row{}, 0, err
 	} else if beforeErr != nil {
-		return row{}, beforeErr
+		return row{}, 0, beforeErr
 	}
 	after, err := measureAll(all)
 	final := after
@@ -193,7 +214,7 @@ func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row
 		final, err = measureAll(all)
 	}
 	if err != nil {
-		return row{}, err
+		return row{}, 0, err
 	}
 
 	var r row
@@ -213,34 +234,69 @@ func (b *bench) drive(ctx context.Context, all []*process, start time.Time) (row
 	r.CPU = float64(cpu.Microseconds()) / delivered
 	r.Received = received / delivered / (float64(blockBytes) / float64(sent))
 	r.Latency = latency.Latency()
-	return r, nil
+	if r.Missing > 0 { // the stores are still being written, and the work is not all done
+		r.AllCPU, r.Disk = math.NaN(), math.NaN()
+		return r, sent, nil
+	}
+	closed, err := b.closeAll(all)
+	r.AllCPU = float64((totalCPU(closed) - totalCPU(resting)).Microseconds()) / float64(sent*b.nodes)
+	return r, sent, err
 }
 
-// send gives each node its agents' records as they fall due.
-func (b *bench) send(ctx context.Context, all []*process, start time.Time) (sent, blockBytes int, err error) {
+// closeAll closes each store. The nodes end before the broker closes, since they cannot live without it.
+func (b *bench) closeAll(all []*process) ([]answer, error) {
+	closing := func(int) order { return order{Close: true} }
+	nodes, err := askAll(all[:b.nodes], closing)
+	for _, p := range all[:b.nodes] {
+		_ = p.cmd.Process.Kill() // fails only if it has ended
+	}
+	server, serverErr := askAll(all[b.nodes:], closing)
+	return append(nodes, server...), errors.Join(err, serverErr)
+}
+
+func totalCPU(answers []answer) (sum time.Duration) {
+	for _, a := range answers {
+		sum += a.CPU
+	}
+	return sum
+}
+
+func (b *bench) traffic(seed uint64) (*traffic.Generator, error) {
 	nodeOf := make([]int, b.nodes*agentsPerNode)
 	for agent := range nodeOf {
 		nodeOf[agent] = agent / agentsPerNode
 	}
-	generator, err := b.load.Traffic(nodeOf)
+	opts := b.load
+	opts.Seed = seed
+	return opts.Traffic(nodeOf)
+}
+
+// settle returns a claim's block, unsigned, and lets later claims cite it.
+func settle(c *traffic.Claim, start time.Time) (claim.Block, error) {
+	unsigned, _ := c.Unsigned(start) // every parent is stored
+	block, id, err := claim.Seal(unsigned, nil)
+	c.Settle(id, traffic.Stored)
+	return block, err
+}
+
+// send gives each node its agents' records as they fall due.
+func (b *bench) send(ctx context.Context, all []*process, start time.Time) (sent, blockBytes int, err error) {
+	generator, err := b.traffic(b.load.Seed)
 	if err != nil {
 		return 0, 0, err
 	}
-	key := sig.GenerateKey()
 	for ctx.Err() == nil {
 		c := generator.Next().Claims[0]
 		if c.Due >= b.load.Warmup+b.load.Duration {
 			break
 		}
-		unsigned, _ := c.Unsigned(start) // every parent is stored
-		block, id, err := claim.Seal(unsigned, key)
+		block, err := settle(c, start)
 		if err != nil {
 			return 0, 0, err
 		}
-		c.Settle(id, traffic.Stored)
 		due := start.Add(c.Due)
 		time.Sleep(time.Until(due))
-		all[nodeOf[c.Agent]].orders <- order{Publish: unsignedRecord(due, c.Seq, c.Agent, block.Payload)}
+		all[c.Agent/agentsPerNode].orders <- order{Publish: unsignedRecord(due, c.Seq, c.Agent, block.Payload)}
 		sent, blockBytes = sent+1, blockBytes+block.Size()
 	}
 	return sent, blockBytes, ctx.Err()

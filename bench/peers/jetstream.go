@@ -17,9 +17,12 @@ const (
 	pollEvery = 150 * time.Millisecond
 )
 
-// streamBroker is the one central server: on loopback, with a file store, one
+// streamBroker is the one central server: on loopback, with a compressed file store, one
 // replica and no TLS.
-type streamBroker struct{ server *server.Server }
+type streamBroker struct {
+	server *server.Server
+	js     jetstream.JetStream
+}
 
 func startBroker(dir string) (*streamBroker, error) {
 	s, err := server.NewServer(&server.Options{
@@ -36,9 +39,25 @@ func startBroker(dir string) (*streamBroker, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer js.Conn().Close()
-	_, err = js.CreateStream(context.Background(), jetstream.StreamConfig{Name: streamName, Storage: jetstream.FileStorage})
-	return &streamBroker{s}, err
+	_, err = js.CreateStream(context.Background(), jetstream.StreamConfig{Name: streamName, Storage: jetstream.FileStorage, Compression: jetstream.S2Compression})
+	return &streamBroker{s, js}, err
+}
+
+func (b *streamBroker) preload(records []record) (err error) {
+	acks := make([]jetstream.PubAckFuture, len(records))
+	for i, r := range records {
+		if acks[i], err = b.js.PublishAsync(streamName, r); err != nil {
+			return err
+		}
+	}
+	for _, ack := range acks {
+		select {
+		case <-ack.Ok():
+		case err := <-ack.Err():
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *streamBroker) address() string      { return b.server.ClientURL() }
@@ -68,12 +87,17 @@ func (c *streamClient) join(addresses []string) (err error) {
 	if c.js, err = connect(addresses[0]); err != nil {
 		return err
 	}
-	consumer, err := c.consumerFrom(1)
+	stream, err := c.js.Stream(context.Background(), streamName)
+	if err != nil {
+		return err
+	}
+	next := stream.CachedInfo().State.LastSeq + 1 // its store holds what is there already
+	consumer, err := c.consumerFrom(next)
 	if err != nil {
 		return err
 	}
 	if c.polled {
-		go c.poll(consumer)
+		go c.poll(consumer, next)
 		return nil
 	}
 	queue := make(chan record, queueSize)
@@ -98,9 +122,8 @@ func (c *streamClient) replace(old jetstream.Consumer, sequence uint64) (jetstre
 }
 
 // poll starts a new consumer after a fetch that the library may have given up on, whose rest would be lost.
-func (c *streamClient) poll(consumer jetstream.Consumer) {
+func (c *streamClient) poll(consumer jetstream.Consumer, next uint64) {
 	const fetchPatience = time.Second
-	next := uint64(1)
 	for range time.Tick(pollEvery) {
 		began := time.Now()
 		batch, err := consumer.FetchNoWait(2048)

@@ -31,6 +31,7 @@ const (
 	gossipDefault   = "gossipsub"
 	jetStream       = "jetstream"
 	jetStreamPolled = "jetstream-polled"
+	jetStreamLent   = "jetstream-lent" // polled, with echomem's vector verifier
 	broker          = "broker"
 
 	// libraryOnly hides from a process the instructions that the vector verifier needs.
@@ -40,10 +41,12 @@ const (
 	agentsPerNode = cluster.DefaultAgentsPerNode
 )
 
-var systems = []string{echomem, echomemBefore, jetStreamPolled, gossipLean, echomemLibrary, jetStream, gossipDefault}
+var systems = []string{echomem, echomemBefore, jetStreamPolled, gossipLean, echomemLibrary, jetStream, jetStreamLent, gossipDefault}
+
+func hasBroker(system string) bool { return strings.HasPrefix(system, jetStream) }
 
 type bench struct {
-	nodes              int
+	nodes, preload     int
 	procs, brokerProcs int
 	lend               bool
 	binary, before     string
@@ -52,7 +55,9 @@ type bench struct {
 
 // row is one system's result.
 type row struct {
-	CPU      float64 // µs a claim a node, with the broker's share
+	CPU      float64 // µs a claim a node while the timed traffic lasts, with the broker's share
+	AllCPU   float64 // the same, from before the warm-up until the stores are closed
+	Disk     float64 // bytes a claim: in a node's folder, or the broker's
 	Received float64 // bytes for each byte of blocks
 	Latency  load.Latency
 	WorstP99 float64
@@ -78,6 +83,8 @@ func runAll() (err error) {
 	flag.Float64Var(&b.load.Burst, "burst", b.load.Burst, "the rate in a burst, as a multiple of --rate")
 	flag.DurationVar(&b.load.Duration, "duration", b.load.Duration, "timed traffic for each system")
 	flag.Uint64Var(&b.load.Seed, "seed", b.load.Seed, "seed of the first round's traffic")
+	flag.IntVar(&b.preload, "preload", 0, "claims that every store holds before the traffic starts")
+	flag.StringVar(&b.load.Text, "text", b.load.Text, load.TextUsage)
 	flag.IntVar(&b.procs, "procs", 1, "GOMAXPROCS of the other systems' nodes; 1 costs them least")
 	flag.IntVar(&b.brokerProcs, "broker-procs", 8, "GOMAXPROCS of the JetStream broker")
 	flag.BoolVar(&b.lend, "lend-verifier", false, "let the other systems use echomem's vector verifier, and not the library alone")
@@ -87,8 +94,8 @@ func runAll() (err error) {
 	chosen := flag.String("systems", strings.Join(systems[:4], ","), "the systems to run, among "+strings.Join(systems, ","))
 	flag.Parse()
 	names := slices.DeleteFunc(strings.Split(*chosen, ","), func(name string) bool { return name == echomemBefore && b.before == "" })
-	if b.nodes < 2 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(systems, name) }) {
-		return fmt.Errorf("need at least 2 nodes, and systems among %v", systems)
+	if b.nodes < 2 || b.preload < 0 || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(systems, name) }) {
+		return fmt.Errorf("need at least 2 nodes, a preload of 0 or more, and systems among %v", systems)
 	}
 	if err := b.load.Validate(); err != nil {
 		return err
@@ -115,10 +122,11 @@ func runAll() (err error) {
 	return nil
 }
 
-// round runs each system once. The ratio is the first system's CPU over each one's.
+// round runs each system once. The ratio is the first system's CPU in all over each one's.
 func (b *bench) round(ctx context.Context, names []string, dir string) error {
-	fmt.Printf("%d nodes, %g claims a second (%g in bursts) for %v, seed %d\n", b.nodes, b.load.Rate, b.load.Rate*b.load.Burst, b.load.Duration, b.load.Seed)
-	fmt.Printf("%-17s %7s %6s %7s %7s %10s %9s %8s\n", "system", "CPU µs", "ratio", "p50 ms", "p99 ms", "worst p99", "received", "missing")
+	fmt.Printf("%d nodes with %d claims, %g a second (%g in bursts) for %v, seed %d\n",
+		b.nodes, b.preload, b.load.Rate, b.load.Rate*b.load.Burst, b.load.Duration, b.load.Seed)
+	fmt.Printf("%-17s %7s %7s %6s %7s %7s %7s %10s %9s %8s\n", "system", "CPU µs", "in all", "ratio", "disk B", "p50 ms", "p99 ms", "worst p99", "received", "missing")
 	var first float64
 	for i, name := range names {
 		r, err := b.run(ctx, name, dir)
@@ -126,10 +134,10 @@ func (b *bench) round(ctx context.Context, names []string, dir string) error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if i == 0 {
-			first = r.CPU
+			first = r.AllCPU
 		}
-		fmt.Printf("%-17s %7.1f %6.3f %7.0f %7.0f %10.0f %9.2f %8d  %s\n",
-			name, r.CPU, first/r.CPU, r.Latency.P50, r.Latency.P99, r.WorstP99, r.Received, r.Missing, r.Note)
+		fmt.Printf("%-17s %7.1f %7.1f %6.3f %7.0f %7.0f %7.0f %10.0f %9.2f %8d  %s\n",
+			name, r.CPU, r.AllCPU, first/r.AllCPU, r.Disk, r.Latency.P50, r.Latency.P99, r.WorstP99, r.Received, r.Missing, r.Note)
 	}
 	return nil
 }
@@ -146,23 +154,4 @@ func (b *bench) run(ctx context.Context, system, dir string) (row, error) {
 		return b.runEchomem(ctx, cluster.Launch{Binary: b.before}, opts)
 	}
 	return b.runOther(ctx, system, dir)
-}
-
-// runEchomem loads a lab at the product's default settings, as `echomem load`
-// does. It fails unless every claim reached every node with the right count.
-// The others serve no reads, so it makes none, but each node does serve a feed.
-func (b *bench) runEchomem(ctx context.Context, launch cluster.Launch, opts load.Options) (row, error) {
-	opts.Reads, opts.Watch = 0, b.nodes
-	lab := load.Lab{Launch: launch}
-	report, err := lab.Measure(ctx, cluster.Plan{Nodes: b.nodes}, opts)
-	if err != nil {
-		return row{}, err
-	}
-	if report.Wrong > 0 {
-		return row{}, errors.New(report.String())
-	}
-	return row{
-		CPU: report.CPU.Mean, Received: report.Received.Mean, Latency: report.Counted.Latency, WorstP99: report.Counted.NodeP99.Worst,
-		Note: fmt.Sprintf("201 for %.1f%%, p99 %.1f ms", 100*float64(report.Stored().N)/float64(report.Offered()), report.Stored().P99),
-	}, nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"log"
 	"sync"
 	"time"
@@ -105,6 +106,9 @@ func openSink(dir string) (*sink, error) {
 	db, err := pebble.Open(dir, &pebble.Options{FS: thrifty{vfs.Default}, MemTableSize: 64 << 20, Logger: quiet{pebble.DefaultLogger}})
 	return &sink{db: db}, err
 }
+
+// close writes out the memtable, and waits for the compactions that have begun.
+func (s *sink) close() error { return errors.Join(s.db.Flush(), s.db.Close()) }
 
 // thrifty keeps Pebble from reserving 70 MB for each of its logs, which is over 20 GB on 100 nodes.
 type thrifty struct{ vfs.FS }
