@@ -223,6 +223,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Measuring speed
 
 - [A leaf with a large store](measurements/a-leaf-with-a-large-store.md)
+- [An honest headline](measurements/an-honest-headline.md)
 - [The baseline](measurements/baseline.md)
 - [What the fixes cost together](measurements/cost-of-the-fixes.md)
 - [Where a claim's CPU went](measurements/cpu-per-claim.md)
@@ -761,6 +762,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1651. `verify` passes over a dictionary that no claim needs yet](bugs/1651-verify-passes-over-an-unused-dictionary.md)
 - [1652. The index takes a full disk's last room, and expiry frees nothing](bugs/1652-the-index-takes-a-full-disks-last-room.md)
 - [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)
+- [1771: Frequent voids held up every drop](bugs/1771-frequent-voids-held-up-every-drop.md)
 - [1820. Fast claims make a disk with room seem full](bugs/1820-fast-claims-pass-for-a-full-disk.md)
 
 ### Reviews and whole-lab checks
