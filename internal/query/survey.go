@@ -39,8 +39,22 @@ func (s *Survey) CountAtLeast(finding uint64, count int) (bool, error) {
 	if err != nil || at.Dead || int(at.Own.Size) < count {
 		return false, err
 	}
-	f, err := s.v.Numbers(&at, s.v.SignerTable, false)
-	return f.Count >= count, err
+	var f Finding
+	summed, err := s.v.Summed(&f, &at, s.v.SignerTable)
+	if summed || err != nil {
+		return f.Count >= count, err
+	}
+	enough := false
+	err = s.v.WithStepCache(&at, func(d *StepCache, n int) error {
+		enough = at.Conclusions && counting.SurelyCount(d.Claims[:n], s.v.SignerTable, count)
+		if enough {
+			return nil
+		}
+		r, err := d.evaluate(s.v, &at, n, s.v.SignerTable, false)
+		enough = err == nil && int(r.Before(at.End).Count) >= count
+		return err
+	})
+	return enough, err
 }
 
 // EachAbout calls fn, newest first, for the findings of a subject that are no links, until it returns false. Some may be dead.

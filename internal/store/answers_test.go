@@ -66,6 +66,7 @@ func (w *world) check(s *Store, delivered []*made) {
 	w.equal("claims and pending", []int{int(stats.Claims), int(stats.Pending)}, []int{len(accepted), len(pending)})
 	w.checkList(s, ClaimQuery{Pending: true}, pending)
 	w.checkDigest(s, accepted)
+	w.checkLeastCounts(s, o, accepted)
 	if len(accepted) > 0 {
 		w.checkRoots(s, o)
 		w.checkFindings(s, o)

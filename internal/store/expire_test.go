@@ -31,7 +31,7 @@ func withAncestors(set claimSet) claimSet {
 	return set
 }
 
-func seqOf(t *testing.T, p tally.Pinned, m *made) uint64 {
+func seqOf(t testing.TB, p tally.Pinned, m *made) uint64 {
 	seq, held, err := p.Ledger.SeqOf(&m.id)
 	must(t, err)
 	if !held {
@@ -279,4 +279,25 @@ func TestKeepingTheDecidersKeepsEachCountAndAWatchGoesOn(t *testing.T) {
 			}
 		})
 	})
+}
+
+// checkLeastCounts holds what expiry asks of a count, which has a short cut, against the oracle.
+func (w *world) checkLeastCounts(s *Store, o *oracle, accepted []*made) {
+	must(w.t, s.Read(func(p tally.Pinned) error {
+		survey, done := s.Survey(p), map[claim.FindingID]bool{}
+		for _, m := range accepted {
+			id := findingOf(m)
+			if done[id] || o.findings[id] == nil {
+				continue
+			}
+			done[id] = true
+			row, err := survey.Row(seqOf(w.t, p, m))
+			must(w.t, err)
+			reached, err := survey.CountAtLeast(row.Finding, o.findings[id].Count)
+			must(w.t, err)
+			passed, err := survey.CountAtLeast(row.Finding, o.findings[id].Count+1)
+			w.equal("a count is reached, and passed", []any{reached, passed, err}, []any{true, false, nil})
+		}
+		return nil
+	}))
 }
