@@ -48,6 +48,23 @@ func AppendFolded(b, text []byte) []byte {
 	return b
 }
 
+// foldedHash returns the hash of a text's folded form. It folds a piece at a time, and so allocates nothing.
+func foldedHash(text string) uint64 {
+	const piece = 512
+	var sum xxhash.Digest
+	sum.Reset()
+	room := make([]byte, 0, 2*piece)
+	for text != "" {
+		end := min(piece, len(text))
+		for end < len(text) && !utf8.RuneStart(text[end]) {
+			end++
+		}
+		_, _ = sum.Write(AppendFolded(room, []byte(text[:end]))) // a hash never fails
+		text = text[end:]
+	}
+	return sum.Sum64()
+}
+
 // verdictNumber names a verdict, however it is spelt. Verdicts may share one, so readers check.
 func verdictNumber(verdict string) uint32 {
 	if !isTrimmedASCII(verdict) {

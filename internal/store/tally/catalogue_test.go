@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 func FuzzFoldingEqualsTheLibrarys(f *testing.F) {
@@ -13,4 +15,13 @@ func FuzzFoldingEqualsTheLibrarys(f *testing.F) {
 			t.Fatalf("%q is folded to %q, not %q", text, got, want)
 		}
 	})
+}
+
+func TestALongTextIsHashedAsIfFoldedWhole(t *testing.T) {
+	for shift := range 16 {
+		text := strings.Repeat("A", shift) + strings.Repeat("ÜⱯ𐐀Ⱥ", 200)
+		if foldedHash(text) != xxhash.Sum64(AppendFolded(nil, []byte(text))) {
+			t.Errorf("the hashes differ after %d plain letters", shift)
+		}
+	}
 }

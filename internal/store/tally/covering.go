@@ -53,7 +53,7 @@ type CoveringEntry struct {
 type BodyTag byte
 
 // BodyTagOf returns the tag of a body.
-func BodyTagOf(body string) BodyTag { return max(BodyTag(topicOf(body)), 1) }
+func BodyTagOf(body string) BodyTag { return max(BodyTag(foldedHash(body)), 1) }
 
 // A first covering entry is the VerdictTag, the first step, its Cited if that is not its Own, and any verdict, or else noVerdict and the BodyTag.
 const (
@@ -73,7 +73,7 @@ func (t timeBase) appendFirstCoveringEntry(b []byte, f filing, s *Step, c *claim
 		b = appendNumbers(b, s.Cited.Ref, uint64(s.Cited.Size))
 	}
 	if c.Verdict == "" {
-		b = append(b, noVerdict, byte(BodyTagOf(c.Body)))
+		b = append(b, noVerdict, byte(f.bodyTag()))
 	} else if f.asSigned() && len(c.Verdict) <= mostVerdict {
 		b = append(b, c.Verdict...)
 	}

@@ -77,18 +77,22 @@ func findingOfSubjectKey(key []byte) uint64 {
 	return finding
 }
 
-// filing is a new finding's Topic, its verdictNumber (4 bytes), whether its subject is filed as it was signed (1),
+// filing is a new finding's Topic, its verdictNumber (4 bytes), whether its subject is filed as it was signed (1), its BodyTag (1),
 // the length of its folded subject (2), that subject, and its subject's key but for the finding itself.
 type filing []byte
 
-const filingHeader = topicSize + 4 + 1 + 2
+const filingHeader = topicSize + 4 + 1 + 1 + 2
 
 func appendFiling(b []byte, c *claim.Claim) filing {
 	subject, _ := c.Pair()
 	filed := appendFiled(make([]byte, 0, 256), subject)
 	folded := AppendFolded(make([]byte, 0, 256), filed)
 	b = binary.LittleEndian.AppendUint32(topicOfFolded(folded).append(b), verdictNumber(c.Verdict))
-	b = binary.LittleEndian.AppendUint16(append(b, byte(bit(string(filed) == subject))), uint16(len(folded)))
+	var body BodyTag
+	if c.Verdict == "" {
+		body = BodyTagOf(c.Body)
+	}
+	b = binary.LittleEndian.AppendUint16(append(b, byte(bit(string(filed) == subject)), byte(body)), uint16(len(folded)))
 	return append(append(b, folded...), shifted(filed)...)
 }
 
@@ -97,6 +101,8 @@ func (f filing) topic() Topic { return topicIn(f) }
 func (f filing) verdict() uint32 { return binary.LittleEndian.Uint32(f[topicSize:]) }
 
 func (f filing) asSigned() bool { return f[topicSize+4] == 1 }
+
+func (f filing) bodyTag() BodyTag { return BodyTag(f[topicSize+5]) }
 
 // file makes a new finding findable by its subject, its verdict and the level of its Cited.
 func (w *Writer) file(f filing, first *Step, c *claim.Claim) error {
