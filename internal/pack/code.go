@@ -121,21 +121,42 @@ func CodesOf(frames []Frame, blocks []claim.Block) []Code {
 	if len(frames) == 0 {
 		return nil
 	}
-	places := make(map[*byte]int, len(blocks))
-	for i := range blocks {
-		places[addressOf(&blocks[i])] = i
-	}
-	delete(places, nil)
+	places := blockPlaces{blocks: blocks}
 	codes, spare := make([]Code, len(blocks)), make([]Code, MaxFrameBlocks)
 	for _, f := range frames {
 		inFrame, _ := Split(spare, f.Bytes, f.Dictionary) // a frame with no Bytes has none
 		for i := range min(len(inFrame), len(f.Blocks)) {
-			if place, found := places[addressOf(&f.Blocks[i])]; found {
+			place, found := places.find(addressOf(&f.Blocks[i]))
+			if found {
 				codes[place] = inFrame[i]
 			}
 		}
 	}
 	return codes
+}
+
+// blockPlaces finds blocks by address. It makes no map for as long as they are asked for in order, as they mostly are.
+type blockPlaces struct {
+	blocks    []claim.Block
+	next      int
+	byAddress map[*byte]int
+}
+
+func (p *blockPlaces) find(address *byte) (place int, found bool) {
+	if address == nil {
+		return 0, false
+	} else if p.next < len(p.blocks) && addressOf(&p.blocks[p.next]) == address {
+		p.next++
+		return p.next - 1, true
+	}
+	if p.byAddress == nil {
+		p.byAddress = make(map[*byte]int, len(p.blocks))
+		for i := range p.blocks {
+			p.byAddress[addressOf(&p.blocks[i])] = i
+		}
+	}
+	place, found = p.byAddress[address]
+	return place, found
 }
 
 func addressOf(b *claim.Block) *byte {
