@@ -13,6 +13,7 @@ type runCursor struct {
 	run     *run
 	from    []byte
 	started bool
+	mapped  bool // the first block is read as in Snapshot.Mapped
 
 	part, block int // the next block to open
 	list        *blockList
@@ -70,7 +71,7 @@ func (c *runCursor) start() (found bool, err error) {
 		return false, err
 	}
 	first := c.list.floor(c.from, head)
-	err = c.cache.with(c.run.file, c.list.span(p, first, first+1), false, func(block []byte) error {
+	err = c.cache.with(c.run.file, c.list.span(p, first, first+1), c.mapped, func(block []byte) error {
 		c.reader = blockReader{block: block}
 		found, _ = c.reader.seek(c.from)
 		c.buf = c.reader.moveTo(c.buf)

@@ -146,7 +146,9 @@ func (t *Table) scan(groupHash *uint64, from, to []byte, fn func(key, value []by
 			}
 		}
 		if wanted {
-			cursors = append(cursors, r.seek(t.db.cache, from))
+			c := r.seek(t.db.cache, from)
+			c.mapped = t.mapped
+			cursors = append(cursors, c)
 		}
 	}
 	return mergeCursors(cursors, to, fn)
