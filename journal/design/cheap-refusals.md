@@ -54,7 +54,7 @@ Now a full wave leaves early in an overload too, and the span follows it down to
 | 59, 80 | 21,000 to 27,000 | 315 to 418 | 73 to 103 | 252 to 1,032 |
 
 On the Xeon, the p99 went from 414 ms twice to 274 and 348. Timers inside the node gave, at p99, 64 ms at the gate, 25 for its own flush, and 262 for the keeper's answer.
-A keeper answers each link in order, so a quiet claim waits behind its node's batches. Only a second link for quiet claims would change that. It was not built.
+A keeper answers each link in order, so a quiet claim waits behind its node's batches. We thought that only a second link would change that, [which was wrong](short-queues-in-a-flood.md).
 
 ## Where it ended
 

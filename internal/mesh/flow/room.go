@@ -12,6 +12,8 @@ const (
 	// The window holds a span's worth of claims, at the rate at which they have come back over about the last memory.
 	// The span is a wave and a little more, or one and a half of the least trip.
 	leastSpan, memory = 230 * time.Millisecond, 1200 * time.Millisecond
+	// In an overload whose waves all leave early, it is only fullSpan.
+	fullSpan = links.Grace + 2*time.Millisecond
 	// While nothing is refused it holds three times as many, and the node's equal part of labBurst. A node that has sent far more
 	// than its part of the last span's claims may use the others' parts too.
 	labBurst, leastBurst, mostBurst = 256, 2, 64
@@ -71,7 +73,13 @@ func (g *Gate) dueRate() float64 {
 // narrowSpan is the span of an overloaded lab. It is shorter where waves fill early, since the rest would only queue ahead of quiet agents' claims.
 func (g *Gate) narrowSpan() time.Duration {
 	wave := min(max(links.Grace, pace.FullWave*time.Second/time.Duration(1+g.lab)), pace.LongWave)
-	return max(leastSpan*(wave+links.Grace/2)/(pace.LongWave+links.Grace/2), g.least*3/2) + g.share.Wider
+	// Where one node sends nearly all, no other's claims keep the lab busy while it waits.
+	wave = max(wave, time.Duration(min(1, g.rate/float64(1+g.lab))*float64(links.Grace*3/2)))
+	between := func(full, long time.Duration) time.Duration {
+		return full + (long-full)*(wave-links.Grace)/(pace.LongWave-links.Grace)
+	}
+	margin := max(0, g.least-between(links.Grace, 0)) / 2 // the wait for a full wave needs none
+	return max(between(fullSpan, leastSpan), g.least+margin) + g.share.Wider
 }
 
 // unused returns what this node may have of the others' parts. When waves stall, every node seems to be the main sender,

@@ -72,3 +72,23 @@ func TestOnlyABusyAgentIsShedAndOnlyWhileTheQueueIsFull(t *testing.T) {
 		t.Error("a claim is shed though none waits")
 	}
 }
+
+// A quiet agent's claim waits behind whatever the window lets queue.
+func TestAFloodOfAFastLabLeavesShortQueues(t *testing.T) {
+	t.Parallel()
+	const capacity = 20_000
+	w := running(t, setup{nodes: 4})
+	w.run(5 * time.Second)
+	each(w.all, func(n *node) { n.perBlock = time.Second / capacity })
+	w.rate, w.batches = capacity/20, 100
+	w.run(6 * time.Second)
+	before, queued := len(w.claims), 0
+	for range 300 {
+		w.run(10 * time.Millisecond)
+		for _, n := range w.all {
+			queued += len(w.claims) - len(n.store.log)
+		}
+	}
+	atMost(t, "the work that waits for a node", time.Duration(queued/(300*w.nodes))*time.Second/capacity, 65*time.Millisecond)
+	atMost(t, "capacity unused", 1-float64(len(w.claims)-before)/3/capacity, 0.1)
+}

@@ -1,7 +1,7 @@
-"""Where a flood keeps every node's one core full, a quiet agent's publish takes over 250 ms at p99.
+"""Where a flood of single claims keeps every node's one core full, a quiet publish takes over 250 ms at p99.
 
 Right: none is refused, and the p99 to its 201 is within 250 ms.
-Cause: journal/design/serving-agents-in-turn.md. CONTROL=1 offers a flood that the lab can take.
+See journal/design/short-queues-in-a-flood.md. CONTROL=1 offers a flood that the lab can take.
 It wants a quiet machine.
 """
 
@@ -14,8 +14,8 @@ from flood import flood, refused
 
 
 async def main(scratch):
-    rate = 5000 if CONTROL else 300000
-    report = flood(scratch, 4, f"--nodes 4 --duration 8s --flood-batch 100 --flood {rate}")
+    rate = 5000 if CONTROL else 100000
+    report = flood(scratch, 4, f"--nodes 4 --duration 8s --flood {rate}")
     p99, quiet = report["calls"]["publish: stored"]["p99_ms"], refused(report, "publish")
     figure = f"{quiet} quiet publishes were refused, and the rest took {p99:.0f} ms at p99"
     need(not quiet and p99 <= 250, figure)
