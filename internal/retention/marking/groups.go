@@ -158,7 +158,7 @@ func (m *Marking) noteIfStaying(c *tally.Row) {
 // keepWholeIfCounted goes by the joined count, and by young retractions as for a lone finding.
 func (m *Marking) keepWholeIfCounted(claims Claims, members []uint64) (err error) {
 	g := &m.groups
-	loose := slices.DeleteFunc(slices.Clone(members), func(finding uint64) bool { return finding > m.lastOld || g.whole.Contains(finding) })
+	loose := slices.DeleteFunc(slices.Clone(members), func(finding uint64) bool { return !m.mayLose(finding) || g.whole.Contains(finding) })
 	if m.keepCount == 0 || len(loose) == 0 {
 		return nil
 	}

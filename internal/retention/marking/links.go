@@ -128,6 +128,9 @@ func (l *links) wait(link tally.Link) {
 
 // doomedWitnesses returns those of the claims by which a link holds, if it does.
 func (m *Marking) doomedWitnesses(claims Claims, link uint64) (seqs []uint64, err error) {
+	if !m.mayLose(link) {
+		return nil, nil
+	}
 	err = claims.Evaluate(link, func(r *counting.Evaluation, facts counting.Facts) {
 		if !r.Holds() {
 			return

@@ -30,6 +30,11 @@ func (m *Marking) findingsAtRisk(ctx context.Context, claims Claims) (*seqset.Se
 	return findings, err
 }
 
+// mayLose is true of every finding with a doomed claim.
+func (m *Marking) mayLose(finding uint64) bool {
+	return finding <= m.lastOld && (m.atRisk == nil || m.atRisk.Contains(finding))
+}
+
 // judgeAgain does what Reconsider asked for. If it is stopped, the next call goes on.
 func (m *Marking) judgeAgain(ctx context.Context, claims Claims) (err error) {
 	if m.newRecords {
