@@ -14,7 +14,8 @@ The work now follows what is to be dropped, not what stays. A void still costs a
 
 `TestNewRecordsCostNothingForFindingsThatStayWhole` failed before. `TestRecordsAfterTheMarkingLoseNothingOfJoinedFindings` compares such a marking with a new one, and passed on 600 seeds.
 
-**Not chosen.** To give the test cores of its own in CI would not have helped, as that run showed.
-
 **More slack.** Two thirds of what was left of a marking went in asking whether a finding has `--keep-count`, mostly in walks over its conclusions' roots. Two origins' plain observations often settle that with no walk (`counting.SurelyCount`).
 On a store of that test with 171,000 claims, a warm marking took 1.1 to 1.3 s of CPU with it and 1.7 without. The store's oracle checks the short cut on every finding.
+
+**CI's share.** Cores of its own would not have mended this, as that run showed. But with the bug fixed, the 16 nodes used 13 cores beside CI's other jobs, and waited for one longer than they ran.
+A cut took nearly all of the test's minute. So the other jobs now keep off three eighths of the cores. The test itself is unchanged.
