@@ -99,6 +99,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Publishing under load, and when to refuse](design/publishing-under-load.md) (superseded)
 - [What the mesh costs a claim, and what is left](design/second-copy-cost.md)
 - [Serving agents in turn](design/serving-agents-in-turn.md)
+- [Short queues in a flood](design/short-queues-in-a-flood.md)
 - [Slow readers, frozen nodes and an import's answers](design/slow-and-frozen-callers.md)
 - [What a flood of publishes costs](design/what-a-flood-of-publishes-costs.md)
 - [Zones: a 201 that outlasts its site (bug 1022)](design/zones.md)
@@ -232,6 +233,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
+- [The writer in a refill](measurements/the-writer-in-a-refill.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
 - [What packing costs](measurements/what-packing-costs.md) (superseded)
 - [What the mesh costs with short waves, on 100 and 1,000 nodes](measurements/what-the-mesh-costs.md)

@@ -74,7 +74,7 @@ I had blamed background packing, which was 16% of the whole run's profile, and w
 ## What is left
 
 - **One core.** A claim takes 18 µs, of which unpacking is about 2. With none, a refill would be about as fast as before, so packing cannot give 1.3. The aim had assumed that bytes on a link cost much, and they do not.
-- **Eight cores** now wait for the tally, which took 1.5 s of 1.9. A third of that is closing the catalogue's blocks, which need not be on the writer.
+- **Eight cores** now wait for the tally, which took 1.5 s of 1.9. A third of that is closing the catalogue's blocks, which need not be on the writer. [That proved not to be the limit](../measurements/the-writer-in-a-refill.md).
 - **A scan on one core** still pays for unpacking, about 2 µs a claim. Cold reads were not timed again.
 - **At rest** the mix takes 303 bytes of log and 127 of index, against an aim of 400. Only [parents as distances](sealed-segments.md) would close that. A code could then no longer be copied to a peer, so it was not built.
 - Publishers and keepers in a large lab still store a few claims plain, and pack them later: about three of each hundred on 100 nodes.

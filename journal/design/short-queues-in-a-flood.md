@@ -76,4 +76,17 @@ Two loads still miss 250 ms. Both were run with the first version.
 - Beside 100,000 *single* claims a second, the p99 was 3.1 and 4.4 s before, and 2.9 and 4.2 s after. Its stages were not timed.
 - With eight nodes on the four cores, in one pair while the machine grew busier, the p99 went from 721 to 516 ms, and what was stored from 11,900 to 9,300.
 
+## On another machine
+
+Three runs each, in turn, of `bench/capacity/run.sh --duration 7s` on six nodes with a core each of an EPYC, whose host withheld some CPU in all of them.
+
+| | Before (81fc0207) | After (bb752b82) |
+| --- | --- | --- |
+| 300,000 a second in batches: thousands stored a second | 23.9, 24.7, 18.9 | 36.7, 25.4, 28.1 |
+| A quiet agent's p99 to a 201 there, ms | 795, 926, 688 | 385, 356, 397 |
+| 27,000 singly: thousands stored a second | 25.2, 22.8, 26.8 | 23.8, 21.6, 24.4 |
+| A quiet agent's p99 there, ms | 549, 512, 332 | 487, 811, 446 |
+
+So batches lose no goodput, and single claims may lose 5 to 9%. **The aim of 250 ms is missed on this lab.**
+
 Topic: Publishing and load
