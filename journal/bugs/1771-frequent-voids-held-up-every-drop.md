@@ -18,4 +18,4 @@ The work now follows what is to be dropped, not what stays. A void still costs a
 On a store of that test with 171,000 claims, a warm marking took 1.1 to 1.3 s of CPU with it and 1.7 without. The store's oracle checks the short cut on every finding.
 
 **CI's share.** Cores of its own would not have mended this, as that run showed. But with the bug fixed, the 16 nodes used 13 cores beside CI's other jobs, and waited for one longer than they ran.
-A cut took nearly all of the test's minute. So the other jobs now keep off three eighths of the cores. The test itself is unchanged.
+At 600,000 claims a cut then outlasted the test's minute, and it failed once more. So the simulations and the race detector now wait for it. The test itself is unchanged.
