@@ -53,7 +53,8 @@ func (m *Memory) Insert(id claim.ID) bool {
 	chunk := slices.Insert(m.chunks[c], i, id)
 	m.chunks[c] = chunk
 	if len(chunk) > maxChunk {
-		m.chunks = slices.Replace(m.chunks, c, c+1, slices.Clone(chunk[:maxChunk/2]), slices.Clone(chunk[maxChunk/2:]))
+		lower := slices.Clone(chunk[:maxChunk/2])
+		m.chunks = slices.Replace(m.chunks, c, c+1, lower, slices.Delete(chunk, 0, maxChunk/2))
 	}
 	m.size++
 	m.tree.Add(id)
@@ -64,6 +65,9 @@ func (m *Memory) Insert(id claim.ID) bool {
 func (m *Memory) find(id claim.ID) (c, i int, found bool) {
 	if len(m.chunks) == 0 {
 		return 0, 0, false
+	}
+	if last := m.chunks[len(m.chunks)-1]; last[len(last)-1].Compare(id) < 0 { // as most new ids are
+		return len(m.chunks) - 1, len(last), false
 	}
 	c = sort.Search(len(m.chunks)-1, func(c int) bool { return m.chunks[c+1][0].Compare(id) > 0 })
 	i, found = slices.BinarySearchFunc(m.chunks[c], id, claim.ID.Compare)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -30,7 +31,7 @@ type end struct {
 	// inbox is what the other end has sent, in order. A nil frame is its hanging up.
 	inbox []arrival
 
-	closed, held, scheduled, stalled bool
+	admitted, closed, held, scheduled, stalled bool
 	// full is set while this end waits to be told that it has written everything.
 	full bool
 	// release ends the reader's use of the last frame.
@@ -71,7 +72,7 @@ func (w *world) dial(from *node, d links.Dial) {
 }
 
 func (e *end) connect(to *node) {
-	far := &end{node: to, other: e, purpose: e.purpose}
+	far := &end{node: to, other: e, purpose: e.purpose, admitted: true}
 	to.input(func(now time.Duration) {
 		if far.id = to.machine.Admit(now, e.node.peer); far.id != 0 {
 			to.ends[far.id], e.other = far, far
@@ -100,7 +101,7 @@ func (e *end) send(frame []byte) {
 	if n.perByte > 0 && frame != nil {
 		n.sentBy += n.perByte * time.Duration(len(frame)+blocksIn(w.decode(frame))*usualBlockBytes)
 	}
-	far.inbox = append(far.inbox, arrival{n.sentBy + w.delay(e.node.rank, far.node.rank), frame})
+	far.inbox = append(far.inbox, arrival{n.sentBy + w.delay(e.node.rank, far.node.rank), bytes.Clone(frame)})
 	far.schedule()
 }
 
@@ -137,16 +138,17 @@ func (e *end) deliver() {
 		return
 	}
 	frame := e.inbox[0].frame
-	e.inbox = e.inbox[1:]
+	e.inbox = slices.Delete(e.inbox, 0, 1)
 	w.trace = w.trace*1099511628211 + uint64(w.now) + uint64(n.rank)
 	if frame == nil {
 		e.lose(errReset)
 		return
 	}
 	message := e.read(frame)
-	n.blocksReceived += blocksIn(message)
+	blocks := blocksIn(message)
+	n.blocksReceived += blocks
 	if stream, is := message.(*wire.Stream); is && stream.Heartbeat != nil {
-		n.blocksInWaves += blocksIn(message)
+		n.blocksInWaves += blocks
 	}
 	n.input(func(now time.Duration) { n.machine.Receive(now, e.id, message) })
 	if !e.held {
@@ -159,22 +161,22 @@ func (e *end) deliver() {
 	e.schedule()
 }
 
-// read decodes a frame into a buffer that is spoilt once nobody keeps it, as the driver's is reused.
+// read decodes a frame where it lies. It is spoilt once nobody keeps it, as the driver's buffer is reused.
 func (e *end) read(frame []byte) wire.Message {
-	var buffer []byte
-	message, err := wire.Read(bytes.NewReader(frame), func(size int) []byte { buffer = room(size); return buffer })
+	message, err := wire.Read(bytes.NewReader(frame), func(size int) []byte { return frame[len(frame)-size:] })
 	e.node.w.must(err)
 	users := 0
+	release := func() {
+		users--
+		if users < 0 {
+			e.node.w.t.Fatal("a frame was released twice")
+		} else if users == 0 {
+			clear(frame)
+		}
+	}
 	keep := func() func() {
 		users++
-		return func() {
-			users--
-			if users < 0 {
-				e.node.w.t.Fatal("a frame was released twice")
-			} else if users == 0 {
-				clear(buffer)
-			}
-		}
+		return release
 	}
 	switch m := message.(type) {
 	case *wire.Stream:

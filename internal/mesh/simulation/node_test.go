@@ -69,7 +69,7 @@ type node struct {
 	checked int
 	// acknowledged lists its own. checkedOf counts the first of each peer's that it has been seen to hold, in so many checks.
 	acknowledged []int32
-	checkedOf    map[*node]int
+	checkedOf    []int
 	checks       int
 
 	// lapses counts the times that it has stopped being ready.
@@ -127,7 +127,7 @@ func (n *node) startAssuming(ready bool) {
 	})
 	n.ends, n.state.UnderReplicated = map[links.ID]*end{}, max(1, n.state.UnderReplicated)
 	n.wake, n.wasReady, n.owed, n.checked = 0, false, n.w.settled, 0
-	n.checkedOf = map[*node]int{}
+	n.checkedOf = make([]int, len(n.w.all))
 	n.input(func(time.Duration) {})
 }
 
@@ -198,16 +198,7 @@ func (n *node) resume() {
 
 // after schedules work for this run of the node. It waits out a pause, and dies with the process.
 func (n *node) after(d time.Duration, do func()) {
-	machine := n.machine
-	n.w.after(d, func() {
-		switch {
-		case machine == nil || n.machine != machine:
-		case n.paused:
-			n.deferred = append(n.deferred, do)
-		default:
-			do()
-		}
-	})
+	n.w.schedule(d, event{do: do, node: n, machine: n.machine})
 }
 
 // wakeAt sets the node's timer, by its own clock.
@@ -248,8 +239,9 @@ func (n *node) carryOut(out links.Output) (told bool) {
 		if hello, is := s.Message.(*wire.Hello); is {
 			n.process = hello.Process
 		}
-		frame, err := wire.Append(nil, s.Message, s.Fill)
+		frame, err := wire.Append(n.w.encoded[:0], s.Message, s.Fill)
 		n.w.must(err)
+		n.w.encoded = frame
 		if n.tamper != nil {
 			frame, _ = wire.Append(nil, n.tamper(n.w.decode(frame)), nil)
 		}

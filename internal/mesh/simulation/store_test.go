@@ -253,12 +253,14 @@ func (s *memStore) Locate(prefixes []wire.Prefix, _ int) (positions []uint64, er
 
 func (s *memStore) ReadFrames(positions []uint64, maxBytes int) (frames []pack.Frame, n int, err error) {
 	positions = positions[:min(len(positions), maxBytes/usualBlockBytes)]
-	for _, at := range positions {
+	frames, blocks := make([]pack.Frame, 0, len(positions)), make([]claim.Block, len(positions))
+	for i, at := range positions {
 		c := s.log[at]
 		if frame, packed := s.frames[c]; packed {
 			frames = append(frames, frame)
 		} else if c != dropped {
-			frames = append(frames, pack.Frame{Blocks: []claim.Block{s.claim(c).block}})
+			blocks[i] = s.claim(c).block
+			frames = append(frames, pack.Frame{Blocks: blocks[i : i+1 : i+1]})
 		}
 	}
 	s.reads++
