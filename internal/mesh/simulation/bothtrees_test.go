@@ -198,7 +198,8 @@ func TestARestartedNodeThatCanJoinNoTreeSoonFindsItsOnlyLivingPeer(t *testing.T)
 	w := running(t, setup{nodes: 3})
 	w.all[2].kill()
 	w.all[0].apart = true
-	for range 10 {
+	for start := range 30 {
+		w.unlisted = map[int]bool{0: start >= 10} // or the peer may find it each time
 		w.all[0].kill()
 		w.run(time.Second)
 		w.all[0].start()

@@ -2,10 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // Long waves in turns have the old roots' children leave at different moments, each with claims that the others lack.
@@ -23,6 +27,40 @@ func TestNewRootsMakeUpForWhatTheirChildrenMissed(t *testing.T) {
 			atMost(t, "p99 to spread", spread, 800*time.Millisecond)
 		})
 	}
+}
+
+// Its children would ask for a claim that is only listed after a wave and three graces, and all that cite it would wait.
+func TestANewRootNamesWhatItPulledBeforeItLed(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30})
+	root, heir, named := w.all[0], w.all[1], false
+	c := w.newClaim(root, nil)
+	heir.tamper = func(message wire.Message) wire.Message {
+		stream, is := message.(*wire.Stream)
+		isWave := is && stream.Heartbeat != nil && stream.Heartbeat.Next > 0
+		named = named || isWave && slices.Contains(stream.Before, wire.KeyOf(w.claims[c].id))
+		return message
+	}
+	_, err := heir.store.Ingest([]claim.Block{w.claims[c].block}, store.IngestOptions{Source: root.process})
+	w.must(err)
+	root.kill()
+	w.all[w.nodes-1].pause()
+	w.within(200*time.Millisecond, "named in a wave", func() error { return unless(named) })
+}
+
+// A root has one keeper. It may have a spare by chance, from the time when the lab was starting.
+func TestARootLinksToASpareBeforeItNeedsOne(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20})
+	holders := func() []*node {
+		return slices.DeleteFunc(w.awake(), func(n *node) bool {
+			return !slices.ContainsFunc(slices.Collect(maps.Values(n.ends)), func(e *end) bool {
+				return e.purpose == wire.Copy && e.admitted && e.other.node == w.all[0]
+			})
+		})
+	}
+	each(slices.DeleteFunc(holders(), func(n *node) bool { return n.rank == w.nodes-1 }), (*node).kill)
+	w.within(5*time.Second, "linked to two", func() error { return unless(len(holders()) >= 2) })
 }
 
 func TestASilentRootIsSoonLeftIfTheOtherTreeHasFalteredMeanwhile(t *testing.T) {

@@ -186,7 +186,13 @@ func pullingFrom(t *testing.T, claims int, supply func(*wire.Supply) wire.Messag
 	n = w.all[2]
 	n.wipe()
 	n.start()
-	w.within(time.Second, "pulling", func() error { return unless(supplied) })
+	w.within(time.Second, "pulling", func() error {
+		if !supplied && n.store.Head() > 0 { // it has chosen the other peer, as it may
+			n.wipe()
+			n.start()
+		}
+		return unless(supplied)
+	})
 	return w, n
 }
 
@@ -206,7 +212,7 @@ func TestAPullThatBringsNothingIsLeftForAnother(t *testing.T) {
 	t.Parallel()
 	for _, claims := range backlogs {
 		w, n := pullingFrom(t, claims, func(*wire.Supply) wire.Message { return &wire.Records{} })
-		chatter, _ := wire.Append(nil, &wire.Records{}, nil)
+		chatter, _ := wire.Append(nil, &wire.CallBack{}, nil) // Records would not count as use of a link
 		w.within(35*time.Second, "filled", func() error {
 			for _, id := range slices.Sorted(maps.Keys(w.all[0].ends)) {
 				if e := w.all[0].ends[id]; e.other != nil && e.other.node == n {

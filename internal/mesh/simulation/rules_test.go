@@ -57,6 +57,9 @@ func TestEachRuleHasAScenarioThatFailsWithoutIt(t *testing.T) {
 			t.Parallel()
 			for _, program := range []string{"simulation.test", "mesh.test"} {
 				run := exec.Command(filepath.Join(dir, program), "-test.failfast", "-test.timeout", "10m", "-test.run", "^Test"+r.Scenario)
+				if program == "simulation.test" {
+					run.Args = append(run.Args, "-seed", fmt.Sprint(*seedFlag))
+				}
 				run.Env = append(os.Environ(), "RULE_OFF="+r.Name)
 				if output, err := run.CombinedOutput(); err != nil {
 					// A panic or a time-out shows only that the edit broke the code.

@@ -264,12 +264,17 @@ func TestNodesThatAreFarApartWarnUntilZonesAreRequired(t *testing.T) {
 	w.must(w.onlyWarned(health.Zones, "", nobody))
 }
 
-// Both roots, which are the keepers, are in the zone that is lost.
+// The publisher's keepers are in the zone that is lost. In the first lab it is a root, and has only one.
 func TestALostZoneIsPassedOverAsOne(t *testing.T) {
 	t.Parallel()
-	w := placedIn(t, setup{}, true, 0, 0, 1, 1, 2)
-	w.split(w.isolate(w.zone("zone0")))
-	w.storedWithin(650*time.Millisecond, w.all[4].publish())
+	for _, zones := range [][]int{{0, 0, 1, 1, 2}, {0, 1, 1, 2, 0}} {
+		for phase := range time.Duration(4) {
+			w := placedIn(t, setup{}, true, zones...)
+			w.run(phase * 250 * time.Millisecond)
+			w.split(w.isolate(w.zone("zone0")))
+			w.storedWithin(650*time.Millisecond, w.zone("zone2")[0].publish())
+		}
+	}
 }
 
 func TestABusyNodeWaitsOneTripToAnotherZone(t *testing.T) {

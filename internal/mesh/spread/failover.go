@@ -10,15 +10,17 @@ import (
 func (s *Spread) reroute(tree int) {
 	s.abroad.movedAt = s.links.Now()
 	for _, e := range s.stranded() {
-		s.raise(e, only(tree))
+		if !e.pulled {
+			s.raise(e, only(tree))
+		}
 	}
 }
 
-// stranded returns the recent claims that were on their way up, and that no wave has brought back.
+// stranded returns the recent claims that no wave has brought. They were on their way up, or have been pulled.
 func (s *Spread) stranded() (entries []*entry) {
 	for _, r := range s.log.after(s.links.Now() - lostAfter) {
 		for _, e := range r.entries {
-			if e.down == 0 && !e.pulled {
+			if e.down == 0 {
 				entries = append(entries, e)
 			}
 		}
