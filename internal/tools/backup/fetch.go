@@ -46,6 +46,14 @@ type fetchedClaim struct {
 	parents  []claim.ID
 }
 
+func keysOf(claims []fetchedClaim) []parcel.Key {
+	keys := make([]parcel.Key, len(claims))
+	for i := range claims {
+		keys[i] = claims[i].key
+	}
+	return keys
+}
+
 // fetch adds the claims of some rising keys to a part, and returns how many of them the node still had.
 func (f *fetcher) fetch(ctx context.Context, keys []parcel.Key, p *part, out *output) (got int, err error) {
 	var retractions []parcel.Key
@@ -110,7 +118,9 @@ func (f *fetcher) download(ctx context.Context, keys []parcel.Key, each func([]p
 			if err != nil {
 				return err
 			}
-			frames, claims, err := f.unpack(ctx, reply)
+			frames, claims, err := unpack(reply, func(name pack.DictionaryID) (*pack.Dictionary, error) {
+				return f.folder.dictionary(name, func() ([]byte, error) { return f.node.Dictionary(ctx, name.String()) })
+			})
 			if err != nil || len(claims) == 0 {
 				return err
 			}
@@ -131,14 +141,14 @@ func (f *fetcher) download(ctx context.Context, keys []parcel.Key, each func([]p
 }
 
 // unpack reads a reply. Each key comes from its claim's hash, so what is stored is known to unpack to the claims that were listed.
-func (f *fetcher) unpack(ctx context.Context, reply []byte) (frames []pack.Frame, claims []fetchedClaim, err error) {
+func unpack(reply []byte, dictionary func(pack.DictionaryID) (*pack.Dictionary, error)) (frames []pack.Frame, claims []fetchedClaim, err error) {
 	var decoder claim.Decoder
 	var room []byte
 	var c claim.Claim
 	var id claim.ID
 	err = parcel.Read(bytes.NewReader(reply), func(item parcel.Item) error {
 		name, _ := pack.DictionaryOf(item.Bytes) // UnpackIn tells
-		d, err := f.folder.dictionary(name, func() ([]byte, error) { return f.node.Dictionary(ctx, name.String()) })
+		d, err := dictionary(name)
 		if err != nil {
 			return err
 		}
@@ -173,11 +183,7 @@ func (f *fetcher) store(frames []pack.Frame, claims []fetchedClaim, w *packWrite
 		}
 		content = parcel.Item{Bytes: frame.Bytes}.AppendTo(content)
 	}
-	keys := make([]parcel.Key, len(claims))
-	for i := range claims {
-		keys[i] = claims[i].key
-	}
-	s, err := w.add(keys, parcel.End(content))
+	s, err := w.add(keysOf(claims), parcel.End(content))
 	s.Dictionaries = needed
 	return s, err
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +35,7 @@ func (f *Folder) Forget(ctx context.Context, before time.Time) (forgotten Forgot
 		return f.sync()
 	}
 	err = f.withSnapshots(ctx, true, func(files []string) error {
-		staying := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return slices.Contains(old, file) })
+		staying := without(files, old)
 		kept, err := f.survey(ctx, staying)
 		if err != nil {
 			return err
@@ -85,7 +86,10 @@ func (f *Folder) forgettable(ctx context.Context, before time.Time) (old []strin
 		}
 		first := f.firstToKeep(files, before)
 		if damaged, err = f.damagedIn(ctx, files[first], &read); err == nil {
-			old, err = f.withoutStandIns(ctx, files[:first], damaged)
+			old, err = f.withoutStandIns(ctx, slices.Clone(files[:first]), damaged)
+		}
+		if err == nil {
+			old, err = f.withoutLastCopies(ctx, old, files)
 		}
 		return err
 	})
@@ -126,4 +130,57 @@ func (f *Folder) withoutStandIns(ctx context.Context, files, damaged []string) (
 		}
 	}
 	return files, nil
+}
+
+func without(files, some []string) []string {
+	return slices.DeleteFunc(slices.Clone(files), func(file string) bool { return slices.Contains(some, file) })
+}
+
+// withoutLastCopies leaves out the newest of the old snapshots with each section that has a last copy.
+// There is one if a run could not read some claims, and its node lacked them too.
+func (f *Folder) withoutLastCopies(ctx context.Context, old, all []string) ([]string, error) {
+	needed, err := f.lastCopies(ctx, old, without(all, old))
+	for i := len(old) - 1; i >= 0 && len(needed) > 0 && err == nil; i-- {
+		s, err := f.survey(ctx, old[i:i+1])
+		if err != nil {
+			return nil, err
+		}
+		before := len(needed)
+		maps.DeleteFunc(needed, func(at place, _ bool) bool { return s.byPlace[at] != nil })
+		if len(needed) < before {
+			old = slices.Delete(old, i, i+1)
+		}
+	}
+	return old, err
+}
+
+// lastCopies returns the places in some old snapshots of claims that cannot have expired, and that no kept one has.
+func (f *Folder) lastCopies(ctx context.Context, old, kept []string) (map[place]bool, error) {
+	going, goingErr := f.survey(ctx, old)
+	staying, err := f.survey(ctx, kept)
+	if goingErr != nil || err != nil {
+		return nil, errors.Join(goingErr, err)
+	}
+	uses := slices.DeleteFunc(going.uses, func(u *use) bool { return staying.byPlace[u.place] != nil })
+	if len(uses) == 0 {
+		return nil, nil
+	}
+	uses = append(uses, staying.uses...)
+	sortBySlice(uses)
+	places := map[place]bool{}
+	stays := func(e entry) bool { return staying.byPlace[uses[e.from.order].place] != nil }
+	quiet := NewFolder(f.dir, func(string, error) {}) // damage to what is about to go is no news
+	_, err = quiet.merge(uses, func(entries []entry) error {
+		for len(entries) > 0 {
+			same := copiesOfFirst(entries)
+			if same[0].key.Clock() >= staying.horizon && !slices.ContainsFunc(same, stays) {
+				for _, e := range same {
+					places[uses[e.from.order].place] = true
+				}
+			}
+			entries = entries[len(same):]
+		}
+		return ctx.Err()
+	})
+	return places, err
 }

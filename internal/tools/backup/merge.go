@@ -37,6 +37,15 @@ type entry struct {
 
 func (e *entry) block() *storedBlock { return &e.from.blocks[e.index] }
 
+// copiesOfFirst returns those of some sorted entries that are of the first one's claim.
+func copiesOfFirst(entries []entry) []entry {
+	n := 1
+	for n < len(entries) && entries[n].key == entries[0].key {
+		n++
+	}
+	return entries[:n]
+}
+
 // load reads a source's frames, once, and reports whether they are sound.
 func (f *Folder) load(s *source) bool {
 	if s.read {

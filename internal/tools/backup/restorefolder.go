@@ -170,11 +170,8 @@ func (r *folderRestore) pass(ctx context.Context, uses []*use, count func(tally)
 // pick chooses the next request's entries: one that can be read, for each claim that the node lacks. It says where it has stopped.
 func (r *folderRestore) pick(entries []entry, i int, held bitmap) (picked []entry, t tally, next int) {
 	for size := 0; i < len(entries) && size < uploadBytes && len(picked) < parcel.MaxKeys; i = next {
-		next = i + 1
-		for next < len(entries) && entries[next].key == entries[i].key {
-			next++
-		}
-		same := entries[i:next]
+		same := copiesOfFirst(entries[i:])
+		next = i + len(same)
 		if held.has(i) {
 			t.held++
 		} else if sound := slices.IndexFunc(same, func(e entry) bool { return r.folder.load(e.from) }); sound >= 0 {

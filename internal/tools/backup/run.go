@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -213,8 +214,20 @@ func (r *run) updateSplit(ctx context.Context, slice parcel.Slice, p *part) erro
 	if slices.EqualFunc(parts, sums.Parts, func(p part, sum client.Slice) bool { return bytes.Equal(p.Digest, sum.Digest) }) {
 		joined.Digest = sums.Digest
 	}
+	err = errors.Join(err, r.checkNoneLost(slice, p.Claims, joined.Claims))
 	*p = joined
 	return err
+}
+
+// checkNoneLost fails if a slice in which nothing can have expired has fewer claims than it had. Those could not be read, and the node lacks them.
+func (r *run) checkNoneLost(slice parcel.Slice, had, has uint64) error {
+	first, _ := slice.Bounds()
+	r.horizonMu.Lock()
+	defer r.horizonMu.Unlock()
+	if has < had && first.Clock() >= r.horizon {
+		return errCannotRepair
+	}
+	return nil
 }
 
 // split returns the parts of one. It leaves out what is damaged, which is then fetched again.
@@ -251,7 +264,7 @@ func (r *run) updateWhole(ctx context.Context, slice parcel.Slice, p *part, out 
 	r.horizon = max(r.horizon, listed.Horizon)
 	r.horizonMu.Unlock()
 
-	earlier, have := p.Sections, map[parcel.Key]bool{}
+	earlier, had, have := p.Sections, p.Claims, map[parcel.Key]bool{}
 	*p = part{Digest: listed.Digest, Spares: p.Spares}
 	for _, s := range earlier {
 		if err := r.reuse(s, within(slice), keys, listed.Horizon, p, have); err != nil {
@@ -264,7 +277,7 @@ func (r *run) updateWhole(ctx context.Context, slice parcel.Slice, p *part, out 
 	if got < len(wanted) { // the rest have just expired
 		p.Digest = noDigest
 	}
-	return err
+	return cmp.Or(err, r.checkNoneLost(slice, had, p.Claims))
 }
 
 // reuse puts an earlier section in a part, and its claims in have, unless most of them have expired. The few that are

@@ -140,10 +140,39 @@ func (f *Folder) openSection(file string, offset int64) (s openSection, err erro
 		s.keys, err = parcel.ParseKeys(chunk)
 	}
 	if err != nil {
-		return s, f.noteDamage(file, err)
+		return f.openByFrames(file, offset, f.noteDamage(file, err))
 	}
 	s.file, s.framesAt = file, next
 	return s, nil
+}
+
+// openByFrames works a section's keys out from its claims, or else returns the damage. The size of the list may be what is damaged,
+// so it takes the next chunk that is sound, if the keys of that would just fill the gap.
+func (f *Folder) openByFrames(file string, offset int64, damage error) (openSection, error) {
+	content, _ := os.ReadFile(f.path(file)) // whatever it has read is of use
+	s := openSection{file: file, framesAt: nextSoundChunk(content, offset+chunkHeader)}
+	frames, _, err := f.readChunk(file, s.framesAt)
+	if err != nil {
+		return openSection{}, damage
+	}
+	_, claims, err := unpack(frames, func(id pack.DictionaryID) (*pack.Dictionary, error) { return f.dictionary(id, nil) })
+	s.keys = keysOf(claims)
+	if err != nil || offset+chunkHeader+int64(len(parcel.AppendKeys(nil, s.keys))) != s.framesAt {
+		return openSection{}, damage
+	}
+	return s, nil
+}
+
+// nextSoundChunk returns the offset of the first within a list's length of another offset, or else the pack's end.
+func nextSoundChunk(content []byte, from int64) int64 {
+	end := int64(len(content))
+	for at := from; at <= min(from+parcel.MaxKeysBytes, end-chunkHeader); at++ {
+		next := at + chunkHeader + int64(binary.LittleEndian.Uint32(content[at:]))
+		if next <= end && xxhash.Sum64(content[at+chunkHeader:next]) == binary.LittleEndian.Uint64(content[at+4:]) {
+			return at
+		}
+	}
+	return end
 }
 
 // readFrames returns those of a section, with their dictionaries. They have a block for each of its keys.

@@ -38,6 +38,10 @@ type use struct {
 	gone bitmap
 }
 
+func sortBySlice(uses []*use) {
+	slices.SortStableFunc(uses, func(a, b *use) int { return cmp.Compare(a.slice, b.slice) })
+}
+
 // survey goes through some snapshots, which rise.
 func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 	s := &survey{folder: f, files: map[string]bool{}, byPlace: map[place]*use{}}
@@ -57,7 +61,7 @@ func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 		}
 		s.walk("", &one.Root, spares)
 	}
-	slices.SortStableFunc(s.uses, func(a, b *use) int { return cmp.Compare(a.slice, b.slice) })
+	sortBySlice(s.uses)
 	slices.SortFunc(s.retractions, parcel.Key.Compare)
 	s.retractions = slices.Compact(s.retractions)
 	return s, nil
@@ -127,6 +131,6 @@ func (s *survey) salvage() error {
 			}
 		}
 	}
-	slices.SortStableFunc(s.uses, func(a, b *use) int { return cmp.Compare(a.slice, b.slice) })
+	sortBySlice(s.uses)
 	return err
 }
