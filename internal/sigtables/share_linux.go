@@ -39,6 +39,7 @@ type sharer struct {
 	address  *net.UnixAddr
 	listener *net.UnixListener // nil unless this node is the maker
 	serving  sync.WaitGroup
+	write    func(io.Writer, []*sig.Verifier, int) error
 
 	view    *identity.View
 	all     []*sig.Verifier // of the view
@@ -50,7 +51,7 @@ type sharer struct {
 func newSharer(c Config) *sharer {
 	lab := c.Registry.Lab()
 	name := fmt.Sprintf("@echomem-tables-%d-%d-%x", sig.TablesFormat, os.Geteuid(), lab[:])
-	return &sharer{Config: c, address: &net.UnixAddr{Net: "unix", Name: name}}
+	return &sharer{Config: c, address: &net.UnixAddr{Net: "unix", Name: name}, write: sig.WriteTables}
 }
 
 func (s *sharer) refresh(ctx context.Context) error {
@@ -61,6 +62,9 @@ func (s *sharer) refresh(ctx context.Context) error {
 		s.all, s.active = view.Verifiers()
 	}
 	err := s.findImage(ctx)
+	if err != nil {
+		s.resign()
+	}
 	now := s.image.Load()
 	if now != nil && (changed || now != before) {
 		now.tables.Give(s.all)
@@ -97,7 +101,7 @@ func (s *sharer) makeImage() error {
 	if slices.Equal(s.madeFor, wanted) {
 		return nil
 	}
-	file, err := newSealedFile(func(w io.Writer) error { return sig.WriteTables(w, wanted, s.Budget) })
+	file, err := newSealedFile(func(w io.Writer) error { return s.write(w, wanted, s.Budget) })
 	if err != nil {
 		return err
 	}
@@ -136,10 +140,16 @@ func (s *sharer) use(file *os.File, madeFor []*sig.Verifier) error {
 	return nil
 }
 
-func (s *sharer) close() {
+// resign lets another node be the maker, if this one is.
+func (s *sharer) resign() {
 	if s.listener != nil {
 		_ = s.listener.Close()
+		s.listener = nil
 	}
 	s.serving.Wait()
+}
+
+func (s *sharer) close() {
+	s.resign()
 	s.image.Swap(nil).close()
 }

@@ -184,3 +184,24 @@ func TestAFrozenMakerHoldsUpNoCheckAndCostsNoMemory(t *testing.T) {
 	}
 	h.checkVerdicts(s)
 }
+
+func TestAMakerThatCannotWriteLeavesTheJobToAnother(t *testing.T) {
+	for _, madeBefore := range []bool{false, true} {
+		h := newHost(t)
+		failing, other := h.newNode(), h.newNode()
+		if madeBefore {
+			h.refresh(failing, other)
+		}
+		record := h.AddAgent("second", "node").Record()
+		for _, s := range []*sharer{failing, other} {
+			_, err := s.Registry.Add(record)
+			h.must(err)
+		}
+		failing.write = func(io.Writer, []*sig.Verifier, int) error { return unix.EFBIG }
+		err := failing.refresh(t.Context())
+		if !errors.Is(err, unix.EFBIG) {
+			t.Errorf("it reports %v", err)
+		}
+		h.refresh(other, failing)
+	}
+}
