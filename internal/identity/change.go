@@ -114,6 +114,9 @@ func (v *View) apply(r *record) {
 			v.rekeyed[r.Name] = true
 		}
 		keepLatest(v.nodes, r.Name, r)
+		if r.Founder {
+			v.founded = max(v.founded, r.Issued)
+		}
 	case agentEnrolment:
 		if other := keepLatest(v.agents, r.Name, r); other != nil {
 			v.superseded[r.Name] = append(v.superseded[r.Name], other)

@@ -238,6 +238,8 @@ func (r *Registry) Announce(self *NodeKey, hostPort, host string) error {
 	switch {
 	case latest == nil:
 		return r.announce(self, statement{Address: hostPort, Host: host, Joining: true})
+	case r.View().foundedSince(latest): // so that it is Established
+		return r.announce(self, statement{Issued: r.View().founded, Address: hostPort, Host: host, Joining: latest.Joining})
 	case latest.Address == hostPort && latest.Host == host && latest.Zone == self.Zone && latest.Release == release.Version() && latest.Level == release.Level:
 		return nil
 	}

@@ -81,6 +81,7 @@ type View struct {
 	level, began     uint16 // the highest and the lowest that a record gives
 	zonesRequired    bool
 	lastIssued       uint64 // among the authority's records
+	founded          uint64 // the Issued of the last founder's enrolment
 	roster, awaited  []Node
 	permanent        []Node
 	rekeyed          map[string]bool
@@ -155,12 +156,12 @@ func (v *View) Roster() []Node { return v.roster }
 // a lost lab is not, if it has announced nothing since the lab was founded again.
 func (v *View) Established(n Node) bool {
 	announced := v.addresses[n.Enrolment]
-	if announced == nil || n.Joining || n.Retired || n.Revoked {
-		return false
-	}
-	// A founding signs its addresses after all of its enrolments.
-	latest := max(v.byID[n.Enrolment].Issued, announced.Issued)
-	return !slices.ContainsFunc(v.records, func(r *record) bool { return r.Kind == nodeEnrolment && r.Founder && r.Issued > latest })
+	return announced != nil && !n.Joining && !n.Retired && !n.Revoked && !v.foundedSince(announced)
+}
+
+// foundedSince reports whether an address and its enrolment are a lost lab's. A founding signs its addresses after all of its enrolments.
+func (v *View) foundedSince(address *record) bool {
+	return v.founded > max(v.byID[address.Enrolment].Issued, address.Issued)
 }
 
 // LastIssued returns about when the authority signed the newest of its records, by its own clock.
