@@ -75,16 +75,14 @@ func (m *Mesh) Drain(ctx context.Context) (names []string, err error) {
 // checkStranded refuses to hand over records that damage has stranded, if the lab may have let them expire.
 func (m *Mesh) checkStranded(ctx context.Context) error {
 	before := m.collector.Reach()
-	if m.collector.Full() { // it might never catch up
-		return nil
-	} else if m.store.Manifest().Record().Lost { // it may not even know the policy
+	if m.store.Manifest().Record().Lost { // it may not even know the policy
 		before = math.MaxUint64
 	}
 	stranded, err := m.store.HasStranded(ctx, before)
 	if err != nil {
 		return fmt.Errorf("it is looking for claims that descend from a damaged one: %w", err)
 	} else if stranded {
-		return errors.New("it has claims that descend from a damaged one, and must catch up to learn whether they have expired")
+		return errors.New("it has claims that descend from a damaged one, and must catch up to learn whether they have expired; if its disk is full, make room")
 	}
 	return nil
 }

@@ -60,6 +60,7 @@ type node struct {
 	// poolBytes is the budget of its pool, or 0 for the default.
 	poolBytes int64
 	hasPeers  func() bool
+	fs        disk.FS
 }
 
 // newLab enrols nodes, and starts none.
@@ -126,7 +127,7 @@ func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
 
 func (n *node) storeOptions() store.Options {
 	kept := manifest.Options{Dir: n.dir, Start: StartOf(n.dir, n.registry.View(), n.key.Name(), false)}
-	return store.Options{Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, HasPeers: n.hasPeers, Manifest: kept}
+	return store.Options{FS: n.fs, Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, HasPeers: n.hasPeers, Manifest: kept}
 }
 
 func (n *node) restart(assumeReady bool) {

@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -105,5 +107,35 @@ func TestADrainCoversWhatDamageLeftOutOfTheIndex(t *testing.T) {
 	})
 	if held := peer.store.Stats().Claims; held != uint64(1+len(ids)) {
 		t.Errorf("the peer holds %d of %d claims", held, 1+len(ids))
+	}
+}
+
+// staysFull is a disk on which a store that has filled never finds room again.
+type staysFull struct{ disk.FS }
+
+func (f staysFull) OpenFile(path string, create bool) (disk.File, error) {
+	if filepath.Base(path) == "probe.tmp" {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.OpenFile(path, create)
+}
+
+func TestAFullNodeHandsOverNothingThatDamageStranded(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	n, peer := l.nodes[0], l.nodes[1]
+	l.start(l.nodes...)
+	peer.stop()
+	ancestor := n.derive(n.witness(n, 0), "the ancestor")[0]
+	stranded := n.derive(ancestor, "a descendant")[0]
+	n.stop()
+	n.spoil("log", "the ancestor")
+	l.must(os.RemoveAll(filepath.Join(n.dataDir(), "index")))
+	n.fs = staysFull{disk.OS}
+	n.restart(false)
+	n.store.DiskFilled(syscall.ENOSPC)
+	_, err := n.drainWithin(30 * time.Second)
+	if !n.store.Full() || !n.pools(stranded) || err == nil || !strings.Contains(err.Error(), "must catch up") {
+		t.Errorf("full: %v, stranded: %v, and a drain gave %v", n.store.Full(), n.pools(stranded), err)
 	}
 }
