@@ -45,16 +45,21 @@ func (s *Store) leaveOutPurged(purge func() error) error {
 }
 
 // TakeLeftOut reads the whole log, and accepts each record that was left out and whose ancestors are back. Those from
-// before a horizon are not waited for any longer, as a cached copy in the pool would not be.
+// before a horizon are not waited for any longer, as a cached copy in the pool would not be: they count as stranded.
 func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	var blocks []claim.Block
 	var left uint64
+	old, lacked := map[claim.ID]bool{}, []claim.ID(nil)
 	bytes, atStart := 0, s.LeftOut()
 	ingest := func() error {
 		results, err := s.Ingest(blocks, IngestOptions{RefuseMissing: true})
 		for _, r := range results {
-			if errors.Is(r.Err, ErrMissingParents) && r.ID.Clock() >= horizon {
+			switch {
+			case !errors.Is(r.Err, ErrMissingParents):
+			case r.ID.Clock() >= horizon:
 				left++
+			default:
+				old[r.ID], lacked = true, append(lacked, r.Missing...)
 			}
 		}
 		blocks, bytes = nil, 0
@@ -76,6 +81,9 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	})
 	if err == nil {
 		err = errors.Join(ingest(), s.Sync())
+	}
+	if err == nil && len(old) > 0 {
+		err = s.strand(ctx, old, lacked)
 	}
 	if err != nil {
 		return err

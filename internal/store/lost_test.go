@@ -6,6 +6,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/manifest"
 )
 
 func TestALossLastsUntilItIsCleared(t *testing.T) {
@@ -61,4 +62,35 @@ func TestClaimsThatArePurgedBehindDamageComeBack(t *testing.T) {
 		must(t, s.TakeLeftOut(t.Context(), 0))
 		w.equal("held and left out", []uint64{s.Stats().Claims, s.LeftOut()}, []uint64{51, 0})
 	}
+}
+
+func TestWhatWasLeftOutComesBackAfterTheHorizonHasPassedIt(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs, root := w.damagedRoot(w.asNode)
+	s := open(t, w.asNode(fs))
+	_, err := s.PurgePending("")
+	must(t, errors.Join(err, s.TakeLeftOut(t.Context(), w.now())))
+	s = open(t, w.asNode(fs.Crash(nil)))
+	w.equal("waited for", s.LeftOut(), uint64(0))
+	ingest(t, s, root)
+	s.ExpireStranded(t.Context())
+	w.equal("looked for, once the ancestor has come", s.LeftOut() > 0, true)
+	must(t, s.TakeLeftOut(t.Context(), w.now()))
+	w.equal("held and left out", []uint64{s.Stats().Claims, s.LeftOut()}, []uint64{51, 0})
+}
+
+func TestDamageThatAnInterruptedRebuildHasPassedIsALoss(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s := w.open(fs)
+	ingest(t, s, w.observe(0, "damaged"))
+	end := s.Stats().LogBytes
+	ingest(t, s, w.observe(0, "sound"))
+	must(t, s.Close())
+	must(t, errors.Join(fs.FlipBit(fileOf(fs, logDir, 0), 8*end-1), disk.RemoveAll(fs, "data/"+indexDir), fs.Remove("data/"+manifest.Name)))
+	s, err := recoverStore(w.asNode(fs), func(string) {})
+	must(t, err)
+	must(t, s.checkpoints.take())
+	killed := fs.Kill()
+	must(t, s.closeFiles())
+	w.equal("lost", open(t, w.asNode(killed)).Lost(), true)
 }

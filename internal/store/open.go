@@ -133,7 +133,7 @@ func load(o Options, report func(problem string)) (_ *Store, err error) {
 	if err := s.log.Recover(s.now().ledger.End); err != nil {
 		return nil, err
 	}
-	survey := &recovery.Survey{Log: s.log, Pool: s.poolLog, Found: s.manifest.Found(), Signed: s.checker.isSigned, Report: report}
+	survey := &recovery.Survey{Log: s.log, Pool: s.poolLog, Found: s.manifest.Found(), Signed: s.checker.isSigned, Report: report, NoteLoss: s.noteLoss}
 	if err := s.loadPool(survey); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/recovery"
 )
@@ -55,7 +56,7 @@ func (s *Store) replay(survey *recovery.Survey) error {
 	var beside sync.WaitGroup
 	beside.Go(func() { s.work(ctx, s.checkpoints.wanted, func() error { return s.checkpoints.takeIfDue(1) }) })
 	beside.Go(func() { s.work(ctx, s.health.wantProbe, s.resumeWrites) }) // or the rest of the index would gather in memory
-	r := replayer{Stream: s.Stream(), filling: new(reading)}
+	r := replayer{Stream: s.Stream(), filling: new(reading), accepted: map[claim.ID]bool{}}
 	err := survey.ReadLog(s.now().ledger.End, r.add)
 	if err == nil {
 		r.submit()
@@ -63,6 +64,7 @@ func (s *Store) replay(survey *recovery.Survey) error {
 	for len(r.submitted) > 0 {
 		err = cmp.Or(err, r.awaitOldest())
 	}
+	r.discardAccepted()
 	stop()
 	beside.Wait()
 	if err = cmp.Or(err, s.Err()); err == nil {
@@ -82,6 +84,8 @@ type replayer struct {
 	submitted []*reading // oldest first
 	// These count the records that lack an ancestor.
 	pooled, leftOut int
+	// accepted has the records that the pool has too, since its files had yet to give them up.
+	accepted map[claim.ID]bool
 }
 
 // reading is some records of the log, with their own copy of the payloads.
@@ -144,8 +148,14 @@ func (r *replayer) submit() {
 func (r *replayer) awaitOldest() error {
 	f := r.submitted[0]
 	<-f.batch.done
+	anyWaiting := r.store.Waiting() > 0
 	for i := range f.batch.results {
-		switch f.batch.results[i].Status {
+		result := &f.batch.results[i]
+		switch result.Status {
+		case Accepted:
+			if anyWaiting && r.store.pool.Holds(&result.ID) {
+				r.accepted[result.ID] = true
+			}
 		case Refused:
 			r.leftOut++
 		case Pending:
@@ -153,8 +163,26 @@ func (r *replayer) awaitOldest() error {
 		default:
 		}
 	}
+	if len(r.accepted) >= mostToDiscard {
+		r.discardAccepted()
+	}
 	r.submitted, r.filling = r.submitted[1:], &reading{payloads: f.payloads[:0], blocks: f.blocks[:0], records: f.records[:0]}
 	return f.batch.err
+}
+
+// mostToDiscard bounds the memory for one pass over the pool.
+const mostToDiscard = 1 << 16
+
+func (r *replayer) discardAccepted() {
+	if len(r.accepted) > 0 {
+		r.store.writer.betweenTurns(func(w *writer) { w.pool.Discard(r.accepted) })
+		clear(r.accepted)
+	}
+}
+
+// noteLoss is that of a recovery.Survey. A disk that refuses the manifest takes no index either.
+func (s *Store) noteLoss() {
+	_ = s.manifest.Update(func(r *manifest.Record) { r.Lost, r.Orphaned = true, true })
 }
 
 // rewrite is write for records that are in the log, which needs no room on the disk.

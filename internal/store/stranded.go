@@ -124,7 +124,7 @@ func (s *Store) shedStranded(ctx context.Context) error {
 	if len(old) == 0 {
 		return nil
 	}
-	err = s.setStrandedAncestors(slices.Concat(s.manifest.Record().Stranded, slices.DeleteFunc(parents, func(id claim.ID) bool { return old[id] })))
+	err = s.addStrandedAncestors(old, parents)
 	if err == nil {
 		err = s.writer.turn(func(*writer) error { s.pool.Discard(old); return nil })
 	}
@@ -187,6 +187,21 @@ func (s *Store) recallStranded() error {
 		return err
 	}
 	return s.setStrandedAncestors(missing)
+}
+
+// strand is addStrandedAncestors for old records that were left out of the pool.
+func (s *Store) strand(ctx context.Context, old map[claim.ID]bool, lacked []claim.ID) error {
+	err := s.stranded.busy.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer s.stranded.busy.Release(1)
+	return s.addStrandedAncestors(old, lacked)
+}
+
+// addStrandedAncestors lists the parents that some old records lack, other than each other.
+func (s *Store) addStrandedAncestors(old map[claim.ID]bool, lacked []claim.ID) error {
+	return s.setStrandedAncestors(slices.Concat(s.manifest.Record().Stranded, slices.DeleteFunc(lacked, func(id claim.ID) bool { return old[id] })))
 }
 
 func (s *Store) setStrandedAncestors(ids []claim.ID) error {

@@ -20,6 +20,8 @@ type Survey struct {
 	Signed func(claim.Block) bool
 	// Report is told of damage to what was flushed. A power cut may tear the rest, which was never acknowledged.
 	Report func(problem string)
+	// NoteLoss is told of damage to a log whose length no manifest has. Once the index has passed it, nothing else would show it.
+	NoteLoss func()
 
 	findings Findings
 }
@@ -59,8 +61,12 @@ func (s *Survey) MendHeaders() (err error) {
 // ReadLog calls fn for each sound record of the log from a position on.
 func (s *Survey) ReadLog(from blocklog.Position, fn func(blocklog.Record) error) error {
 	return Scan(s.Log, from, s.Signed, func(problem string, at blocklog.Position) {
-		if s.reportIfFlushed(s.Log, problem, at) {
-			s.findings.LogDamaged = true
+		if !s.reportIfFlushed(s.Log, problem, at) || s.findings.LogDamaged {
+			return
+		}
+		s.findings.LogDamaged = true
+		if s.Found.Outer.Flushed == nil {
+			s.NoteLoss()
 		}
 	}, fn)
 }
