@@ -173,9 +173,10 @@ func (p *lists) takeReady() Slot {
 	return slot
 }
 
-// drop removes every entry that doomed picks, and returns how many.
+// drop removes every entry that doomed picks, and returns how many. The rest keep their order.
 func (p *lists) drop(doomed func(*entry) bool) (dropped int) {
 	filter := func(slot Slot) (kept Slot) {
+		end := &kept
 		for slot != 0 {
 			e := p.entry(slot)
 			next := e.next
@@ -183,7 +184,7 @@ func (p *lists) drop(doomed func(*entry) bool) (dropped int) {
 				p.remove(slot)
 				dropped++
 			} else {
-				e.next, kept = kept, slot
+				*end, end, e.next = slot, &e.next, 0
 			}
 			slot = next
 		}
