@@ -49,3 +49,5 @@ A model that tested the fix from outside saw one more corner. After `retain --al
 **The drain.** We had written that a node which is drained while its disk is lost hands the records over. A test of just that passed on the old code: a peer takes nothing old from an earlier cut,
 and the records left the pool as soon as the node had reached the lab's. They stayed only while a newer policy was in its grace, or a restore ran. The peer then went from 410 to 202, for good.
 Now they leave under any policy that has not been loosened, and a drain waits while the pool has one that may have expired: `TestADrainDoesNotHandOverWhatDamageStrandedAndTheLabLetExpire`.
+
+The full node's drain was [shown and fixed later](../design/corners-that-had-no-test.md).

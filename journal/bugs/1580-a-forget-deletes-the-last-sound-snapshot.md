@@ -16,3 +16,5 @@ So it now costs about as much as a `--check`. It reads under the shared lock, so
 **A third way.** If the oldest snapshot that stayed was damaged, a forget could delete the only sound copy of claims that had since expired. It now reads that one too, and for each damaged file keeps the newest older snapshot that does without it. The test is `TestForgettingKeepsWhatStandsInForADamagedOldSnapshot`.
 
 **A corner with no case,** seen only by reading. If the damage is in a pack's list of keys, and the node has lost those claims without knowing it, nothing tells that they are lacking.
+
+That corner was [shown and fixed later](../design/corners-that-had-no-test.md).

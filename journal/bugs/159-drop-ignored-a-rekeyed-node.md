@@ -14,3 +14,5 @@ Two things had leant on the mark:
 Without the fix, `TestANewKeyIsJoiningOnlyIfTheLabDidNotCountOnTheOld` printed `rekeyed, first is at "first:7401" and joining: true, want false`, and `TestAnExcusedNodeStaysSoUnderANewKey` found the survivor "up to date with 1 of 3 nodes". No ordinary test runs a drop and a rekeying together: the first shows the mark, and the simulation shows that drops wait for a node without it.
 
 The cost is availability. A rekeyed node's disk counts as old, so it needs a majority of nodes that kept their keys, or all the others. If half or more are rekeyed at once, all must be started before any of them is ready. No format changed.
+
+The machine that rejoins under its old key was [shown and fixed later](../design/corners-that-had-no-test.md).

@@ -9,3 +9,5 @@ A bit flipped unnoticed in a lab of one on 0.2.0. The upgrade's rebuild reported
 Without the fix, `TestDamageIsALossWithNoReceiptToo` got 0 for 51. The first case now keeps its backup.
 
 The cost is that a tear in what a release had not yet flushed counts too, since nothing tells it from damage. A lab of one then exports only after a start with `--assume-ready`. Damage at the very end of such a log still shows nothing. Nor, by reading, does damage that an interrupted rebuild had already passed.
+
+The interrupted rebuild was [shown and fixed later](../design/corners-that-had-no-test.md).
