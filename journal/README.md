@@ -767,6 +767,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1770: A store released copies before it knew the policy](bugs/1770-a-store-released-copies-before-it-knew-the-policy.md)
 - [1771: Frequent voids held up every drop](bugs/1771-frequent-voids-held-up-every-drop.md)
 - [1820. Fast claims make a disk with room seem full](bugs/1820-fast-claims-pass-for-a-full-disk.md)
+- [1900. A stored claim's copy is pending for good](bugs/1900-a-stored-claims-copy-is-pending-for-good.md)
 - [1940. A new root kept back what it had pulled before it led](bugs/1940-a-new-root-kept-back-what-it-had-pulled.md)
 - [1941. A peer whose pull had brought nothing for 20 s could be the next one asked](bugs/1941-a-peer-that-brought-nothing-was-asked-again.md)
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -176,6 +177,64 @@ func TestACopyBringsNoExpiredClaimBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A keeper is sent a stored claim whose parent it lacks, and is then away until both have expired.
+func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 5})
+		var keeper int
+		var relay httpapi.Claim
+		eventually(t, "a keeper to get the claim alone", func() bool { // before its link is found dead
+			l.Heal()
+			awaitWhole(l)
+			var leaves []int
+			keeper, leaves = secondRootAndLeaves(t, l)
+			if len(leaves) < 2 {
+				return false
+			}
+			home := leaves[0]
+			l.Cut("the keeper hears one node", func(from, to int) bool { return from == keeper || to == keeper && from != home })
+			var parent httpapi.Claim
+			agentOf(t, l, leaves[1], 0).try(http.MethodPost, "/v1/claims", dated(observation("parent"), 100*time.Hour), &parent)
+			answers := func(node int, id string, code int) bool {
+				for end := time.Now().Add(2 * time.Second); id != "" && time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+					if codeOf(t, l, node, id) == code {
+						return true
+					}
+				}
+				return false
+			}
+			return answers(home, parent.ID, http.StatusOK) &&
+				agentOf(t, l, home, 0).try(http.MethodPost, "/v1/claims", dated(relayOf(parent.ID), 99*time.Hour), &relay).Code == http.StatusCreated &&
+				answers(keeper, relay.ID, http.StatusAccepted)
+		})
+		l.Kill(keeper)
+		l.Heal()
+		others := slices.Delete(l.All(), keeper, keeper+1)
+		l.AwaitReady(others...)
+		agentOf(t, l, others[0], 0).publish(observation("young"))
+		l.Administer(others[0], "retain", "--claims", "1", "--step", "24h", "--grace", "1s", "--yes")
+		awaitExpired(t, l, relay.ID, others...)
+		for range 2 {
+			l.Start(keeper)
+			l.AwaitReady(keeper)
+			awaitExpired(t, l, relay.ID, keeper)
+			l.Kill(keeper)
+		}
+	})
+}
+
+// secondRootAndLeaves returns a node that is another's second uplink, and those that are nobody's uplink.
+func secondRootAndLeaves(t *testing.T, l *lab.Lab) (root int, leaves []int) {
+	leaves = l.All()
+	for node := range l.Nodes {
+		s := get[httpapi.Status](agentOf(t, l, node, 0), "/v1/status")
+		root = max(root, slices.IndexFunc(l.Nodes, func(n httpapi.Node) bool { return n.Name == s.SecondUplink }))
+		leaves = slices.DeleteFunc(leaves, func(i int) bool { return l.Nodes[i].Name == s.Uplink || l.Nodes[i].Name == s.SecondUplink })
+	}
+	return root, leaves
 }
 
 // The claim's node loses its disk, and is back before the holder of the only copy, which has slept through the cut.

@@ -59,6 +59,7 @@ func NewCollector(s *store.Store, q *query.Queries, policy func() identity.Polic
 	c.spared.Store(new(awaitedIn(s.Note())))
 	s.SetExpired(c.expired)
 	s.SetLapsed(func(clock uint64) bool { return c.lapsesAt(c.inForce())(clock) })
+	c.dropTransit() // a crash may have brought some back
 	return c
 }
 

@@ -21,6 +21,9 @@ func (c *Collector) expired(w *pool.Waiting, parents []uint64, clock uint64) boo
 	return !kept && err == nil
 }
 
+// dropTransit discards the old blocks in transit. It is for a start and for a drop, after each of which the node doubts all its links.
+func (c *Collector) dropTransit() { c.store.DropTransit(c.inForce().Horizon) }
+
 // lapsed reports whether a clock is before the horizon of a cut that the latest policy made, while no restore runs.
 func (c *Collector) lapsed(clock uint64) bool {
 	cut := c.Cut()

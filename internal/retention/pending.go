@@ -217,6 +217,7 @@ func (c *Collector) drop(ctx context.Context, leads bool) error {
 	if err := p.drop.Commit(ctx, noteOf(p.cut, spared)); err != nil {
 		return err
 	}
+	c.dropTransit()
 	c.spared.Store(&spared)
 	c.unjudged.Store(p.missed + p.spared)
 	c.droppedAt, c.reported = time.Now(), ""

@@ -120,6 +120,7 @@ func (w *writer) planLast(p *plan, b *batch, c *candidate) error {
 	} else if len(c.result.Missing) > 0 && b.options.RefuseMissing {
 		c.refuse(ErrMissingParents)
 	} else if orphan {
+		c.inTransit = b.options.InTransit != nil && b.options.InTransit(&c.ID)
 		p.orphans, p.bytes = append(p.orphans, c), p.bytes+c.Size
 	}
 	return err

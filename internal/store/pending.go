@@ -95,22 +95,24 @@ type Pooled struct {
 	Copy         bool
 }
 
-// ScanPool visits the pending claims from a place in the pool on, until visit returns false. It returns the place from
+// ScanPool visits the claims that are not in transit, from a place in the pool on, until visit returns false. It returns the place from
 // which to go on, or 0 at the end. A claim keeps its place for as long as it waits, and a block is valid during its visit only.
 func (s *Store) ScanPool(from uint32, visit func(Pooled) bool) (next uint32, err error) {
 	slot, err := s.scanPool(pool.Slot(from), func(w *pool.Waiting) bool {
 		signer, _ := s.options.Signers.Signer(w.Claim.Enrolment)
-		return visit(Pooled{ID: w.ID, Block: w.Block, Origin: signer.Origin, Node: signer.Node, Copy: w.Copy})
+		return w.InTransit || visit(Pooled{ID: w.ID, Block: w.Block, Origin: signer.Origin, Node: signer.Node, Copy: w.Copy})
 	})
 	return uint32(slot), cmp.Or(s.Err(), err)
 }
 
-// PendingIDs returns the ids in the pool, with the cached copies apart. Any that it misses were accepted or purged before it returned.
+// PendingIDs returns the ids that ScanPool visits, with the cached copies apart. Any that it misses were accepted or purged before it returned.
 func (s *Store) PendingIDs() (lasting, cached []claim.ID, err error) {
 	err = s.eachOrphan(func(w *pool.Waiting) error {
-		if w.Cached() {
+		switch {
+		case w.InTransit:
+		case w.Cached():
 			cached = append(cached, w.ID)
-		} else {
+		default:
 			lasting = append(lasting, w.ID)
 		}
 		return nil

@@ -21,9 +21,10 @@ type candidate struct {
 	block  *claim.Block
 	code   *pack.Code // or nil
 	source uint64
-	copy   bool // as in pool.Orphan
 	key    *sig.Verifier
 	hints  []index.Hint // of its id, and then of each parent's
+	// These are as in pool.Orphan.
+	copy, inTransit bool
 	tally.Entry
 }
 

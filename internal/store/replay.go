@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/recovery"
 )
 
@@ -40,7 +41,7 @@ func (s *Store) loadPool(survey *recovery.Survey) error {
 				return err
 			}
 			c.result.Missing, err = accepted.Missing(c.Claim.Parents)
-			c.copy = r.Stamp == 0
+			c.copy, c.inTransit = pool.ReadStamp(r.Stamp)
 			s.pool.Restore(new(c.orphan(s.options.Signers)), r.Position)
 			return err
 		})

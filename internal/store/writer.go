@@ -218,7 +218,7 @@ func (w *writer) hold(candidates []*candidate) error {
 
 func (c *candidate) orphan(signers Signers) pool.Orphan {
 	signer, _ := signers.Signer(c.Claim.Enrolment) // one that is unknown for now has no origin
-	return pool.Orphan{ID: c.ID, Block: *c.block, Claim: &c.Claim, Origin: signer.Origin, Source: c.source, Copy: c.copy, Missing: c.result.Missing}
+	return pool.Orphan{ID: c.ID, Block: *c.block, Claim: &c.Claim, Origin: signer.Origin, Source: c.source, Copy: c.copy, InTransit: c.inTransit, Missing: c.result.Missing}
 }
 
 // One release, and one read of an export or a replay, takes about this much.

@@ -138,7 +138,7 @@ func (t *Table) Take(l *links.Link, got *wire.Got) bool {
 		return true
 	}
 	n.storing = true
-	options := store.IngestOptions{Source: spread.Fetched, Admit: t.cuts.Admit(got.Cut)}
+	options := store.IngestOptions{Source: spread.Fetched, InTransit: store.AllInTransit, Admit: t.cuts.Admit(got.Cut)}
 	var results []store.Result
 	t.links.Work(func() { results, err = t.links.Store.Ingest(blocks, options) }, func() {
 		n.asked, n.storing, t.fetchable = false, false, true

@@ -168,7 +168,7 @@ func (r *Repair) ingest(s *session) {
 		})
 	}
 	for ; p.submitted < min(p.begun, depth) && p.arrived[p.submitted].unpacked; p.submitted++ {
-		options := store.IngestOptions{Source: l.Hello().Process, Admit: r.host.Admit(cuts.Of(p.heartbeat.Cuts)), RefuseMissing: p.peerLags()}
+		options := store.IngestOptions{Source: l.Hello().Process, InTransit: store.AllInTransit, Admit: r.host.Admit(cuts.Of(p.heartbeat.Cuts)), RefuseMissing: p.peerLags()}
 		// A node that is filling may get its backlog a few claims at a time, from peers that have only begun.
 		if p.role == backlog || !r.established() && r.seeking() || r.treesAreJoining(l) {
 			options.Source += spread.Backlog

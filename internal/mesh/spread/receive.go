@@ -62,7 +62,7 @@ func (s *Spread) onStream(st *stream, frame *wire.Stream) bool {
 		return true
 	}
 	a := &arrival{from: st, frame: frame, contents: contents, at: s.links.Now(), release: keep(frame)}
-	a.options = store.IngestOptions{Source: l.Hello().Process, RefuseMissing: s.links.Conditions.Filling(), Admit: s.host.AdmitOn(l)}
+	a.options = store.IngestOptions{Source: l.Hello().Process, InTransit: store.AllInTransit, RefuseMissing: s.links.Conditions.Filling(), Admit: s.host.AdmitOn(l)}
 	if frame.Answers {
 		if st.asked == nil {
 			return false

@@ -18,6 +18,8 @@ type lists struct {
 	waiting hashtable.Table // the first slot of each list, by the tag of its missing parent
 	ready   []Slot          // lists whose parent has come
 	topics  []topic         // by slot, and apart from the entries so that a search is quick
+	// inTransit is by slot too, since an entry has no byte to spare.
+	inTransit []bool
 
 	charged  int64
 	stored   int64 // bytes of live blocks
@@ -60,7 +62,7 @@ func (p *lists) shrink() {
 }
 
 func (p *lists) reset() {
-	p.entries, p.topics, p.slots = entries{}, []topic{noTopic}, 1
+	p.entries, p.topics, p.inTransit, p.slots = entries{}, []topic{noTopic}, []bool{false}, 1
 	p.byID, p.waiting = hashtable.Table{Tight: true}, hashtable.Table{Tight: true}
 }
 
@@ -94,8 +96,9 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	}
 	slot := p.occupy()
 	if slot == p.slots {
-		p.slots, p.topics = p.slots+1, append(p.topics, noTopic)
+		p.slots, p.topics, p.inTransit = p.slots+1, append(p.topics, noTopic), append(p.inTransit, false)
 	}
+	p.inTransit[slot] = o.InTransit
 	e := p.entry(slot)
 	*e = entry{position: position, key: p.key(&o.ID), source: o.Source, clock: o.ID.Clock(), own: ownTimeOf(o.Claim), size: uint32(o.Block.Size()), account: n}
 	p.byID.Set(p.byID.Seek(e.key.tag(), p.has(e.key)), uint32(slot))
@@ -112,7 +115,7 @@ func (p *lists) remove(slot Slot) {
 	if a := &p.accounts[e.account]; a.charged == 0 {
 		a.latest = [2]uint64{}
 	}
-	p.topics[slot] = noTopic
+	p.topics[slot], p.inTransit[slot] = noTopic, false
 	p.vacate(slot)
 }
 
@@ -174,13 +177,13 @@ func (p *lists) takeReady() Slot {
 }
 
 // drop removes every entry that doomed picks, and returns how many. The rest keep their order.
-func (p *lists) drop(doomed func(*entry) bool) (dropped int) {
+func (p *lists) drop(doomed func(Slot, *entry) bool) (dropped int) {
 	filter := func(slot Slot) (kept Slot) {
 		end := &kept
 		for slot != 0 {
 			e := p.entry(slot)
 			next := e.next
-			if doomed(e) {
+			if doomed(slot, e) {
 				p.remove(slot)
 				dropped++
 			} else {

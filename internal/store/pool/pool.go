@@ -21,7 +21,7 @@ const (
 	// LeastCharge is what the smallest block costs, which bounds the pool's memory too.
 	LeastCharge = 400
 	// slotBytes is about the memory that a slot takes, with its share of the tables.
-	slotBytes = 92
+	slotBytes = 93
 )
 
 // Errors of the pool.
@@ -61,20 +61,20 @@ type Orphan struct {
 	Origin  string
 	Source  uint64     // the caller's, kept in memory alone
 	Missing []claim.ID // ascending
-	// Copy says that it was not published here. It is kept with the block.
-	Copy bool
+	// Copy says that it was not published here, and InTransit that no node counts on that copy. Both are kept with the block.
+	Copy, InTransit bool
 	// Err is set to ErrFull if Hold refuses it.
 	Err error
 }
 
-// Restore enters a block that is in the pool's log, unless an unfinished compaction left an earlier copy. An adopted one replaces that.
+// Restore enters a block that is in the pool's log, unless an unfinished compaction left an earlier copy. One that is to last longer replaces that.
 func (p *Pool) Restore(o *Orphan, at blocklog.Position) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if slot := p.find(&o.ID); slot == 0 {
 		p.park(p.add(o, at), o.Missing)
-	} else if !o.Copy {
-		p.entry(slot).position = at
+	} else if !o.Copy || p.outlasts(o, slot) {
+		p.entry(slot).position, p.inTransit[slot] = at, false
 	}
 }
 
@@ -85,11 +85,11 @@ func (p *Pool) Adopt(ids []claim.ID, adopted func(*Waiting)) error {
 	for i := range ids {
 		w, err := p.Find(&ids[i])
 		if w != nil && w.Copy {
-			record := []blocklog.Record{{Block: w.Block, Stamp: 1}}
+			record := []blocklog.Record{{Block: w.Block, Stamp: ownStamp}}
 			if err = p.log.AppendStamped(record); err == nil {
 				p.mu.Lock()
 				if slot := p.find(&ids[i]); slot != 0 { // it may have been accepted meanwhile
-					p.entry(slot).position = record[0].Position
+					p.entry(slot).position, p.inTransit[slot] = record[0].Position, false
 				}
 				p.mu.Unlock()
 				w.Copy = false
@@ -113,10 +113,7 @@ func (p *Pool) Hold(orphans []Orphan) error {
 	}
 	records := make([]blocklog.Record, len(fresh))
 	for i, o := range fresh {
-		records[i].Block = o.Block
-		if !o.Copy {
-			records[i].Stamp = 1 // a copy has 0
-		}
+		records[i] = blocklog.Record{Block: o.Block, Stamp: o.stamp()}
 	}
 	if err := p.log.AppendStamped(records); err != nil {
 		return err
@@ -127,7 +124,7 @@ func (p *Pool) Hold(orphans []Orphan) error {
 	return nil
 }
 
-// choose returns the orphans that are new and within the budgets.
+// choose returns the orphans that are new and within the budgets, or are to replace one in transit.
 func (p *Pool) choose(orphans []Orphan) (fresh []*Orphan, err error) {
 	var adding int64
 	addingFor, seen := make(map[string]int64), make(map[claim.ID]bool)
@@ -140,6 +137,7 @@ func (p *Pool) choose(orphans []Orphan) (fresh []*Orphan, err error) {
 		p.mu.Lock()
 		slot := p.find(&o.ID)
 		fits := p.charged+adding+cost <= p.budget.Bytes && p.chargedTo(o.Origin)+addingFor[o.Origin]+cost <= p.budget.BytesPerOrigin
+		replaces := p.outlasts(o, slot)
 		p.mu.Unlock()
 		switch {
 		case slot != 0:
@@ -147,6 +145,8 @@ func (p *Pool) choose(orphans []Orphan) (fresh []*Orphan, err error) {
 				return nil, err
 			} else if other.ID != o.ID {
 				o.Err = ErrFull // another block has its key
+			} else if replaces {
+				fresh, seen[o.ID] = append(fresh, o), true
 			}
 		case !fits:
 			o.Err = ErrFull
@@ -213,7 +213,7 @@ func (p *Pool) Drop(origin string) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer p.shrink()
-	return p.drop(func(e *entry) bool { return origin == "" || p.accounts[e.account].origin == origin })
+	return p.drop(func(_ Slot, e *entry) bool { return origin == "" || p.accounts[e.account].origin == origin })
 }
 
 // Discard is Drop for the blocks with some ids.
@@ -225,7 +225,7 @@ func (p *Pool) Discard(ids map[claim.ID]bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer p.shrink()
-	p.drop(func(e *entry) bool { return keys[e.key] })
+	p.drop(func(_ Slot, e *entry) bool { return keys[e.key] })
 }
 
 // Size is how much waits.

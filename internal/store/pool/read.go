@@ -7,11 +7,12 @@ import (
 
 // Waiting is a block that was in the pool when it was read.
 type Waiting struct {
-	ID     claim.ID
-	Block  claim.Block
-	Claim  claim.Claim
-	Source uint64 // as in Orphan
-	Copy   bool
+	ID    claim.ID
+	Block claim.Block
+	Claim claim.Claim
+	// These are as in Orphan.
+	Source          uint64
+	Copy, InTransit bool
 }
 
 // Cached reports whether it loses its hold on its parents once it is old: it is a copy, and no retraction.
@@ -50,7 +51,8 @@ func (p *Pool) Read(reader *blocklog.Reader, slot Slot, w *Waiting) (bool, error
 	if !ok {
 		return false, err
 	}
-	*w = Waiting{Block: record.Block, Source: p.entryAt(slot).source, Copy: record.Stamp == 0}
+	*w = Waiting{Block: record.Block, Source: p.entryAt(slot).source}
+	w.Copy, w.InTransit = ReadStamp(record.Stamp)
 	var decoder claim.Decoder
 	if err := decoder.Decode(record.Payload, &w.Claim, &w.ID); err != nil {
 		return false, damaged(err)

@@ -30,6 +30,7 @@ const (
 // Store is the part of the store that a Keeper needs.
 type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
+	InTransit(id *claim.ID) bool
 	Adopt(ids []claim.ID) error
 	Sync() error
 }
@@ -98,7 +99,8 @@ func (k *Keeper) Receive(l *links.Link, msg *wire.Confirm) bool {
 	}
 	msg.Blocks = slices.Clone(msg.Blocks) // the frame's buffer is the reader's
 	contents, err := msg.Blocks.Measure(l.Holds())
-	if err != nil || len(msg.IDs) > peers.MaxIDs || k.unanswered[l] > peers.MaxAskedFar {
+	stray := slices.ContainsFunc(msg.Pending, func(i uint16) bool { return int(i) >= len(msg.IDs) })
+	if err != nil || stray || len(msg.IDs) > peers.MaxIDs || k.unanswered[l] > peers.MaxAskedFar {
 		return false
 	}
 	if msg.Unasked && contents.Claims == 0 {
@@ -223,7 +225,12 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 	var blocks []claim.Block
 	var frames []pack.Frame
 	var asked, adopted []claim.ID
+	pending := map[claim.ID]bool{}
+	inTransit := func(id *claim.ID) bool { return !pending[*id] }
 	for i, d := range group {
+		for _, at := range d.msg.Pending {
+			pending[d.msg.IDs[at]] = true
+		}
 		d.unpacked, d.bad = d.msg.Blocks.Open(d.contents)
 		if d.bad == nil {
 			blocks, frames = append(blocks, d.unpacked.Blocks...), append(frames, d.unpacked.Frames...)
@@ -233,7 +240,7 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 			adopted = append(adopted, d.msg.IDs...)
 		}
 		if len(blocks) > 0 && (i+1 == len(group) || group[i+1].msg.Cut != d.msg.Cut) {
-			more, err := k.links.Store.Ingest(blocks, store.IngestOptions{Source: spread.Kept, Admit: d.admit, Frames: frames})
+			more, err := k.links.Store.Ingest(blocks, store.IngestOptions{Source: spread.Kept, InTransit: inTransit, Admit: d.admit, Frames: frames})
 			if err != nil {
 				return nil, err
 			}
@@ -251,6 +258,11 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 		d.answer.Held = make([]wire.Holding, len(d.msg.IDs))
 		for i := range d.answer.Held {
 			d.answer.Held[i] = peers.Holding(held[i])
+		}
+		for _, at := range d.msg.Pending {
+			if d.answer.Held[at] == wire.Pooled && k.store.InTransit(&d.msg.IDs[at]) { // that would not last, so the peer must send it
+				d.answer.Held[at] = wire.Absent
+			}
 		}
 		held = held[len(d.msg.IDs):]
 	}

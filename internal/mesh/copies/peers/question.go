@@ -64,6 +64,20 @@ func (q *Question) Add(r Request, indexes []int) []claim.ID {
 	return q.ids[len(q.ids)-len(indexes):]
 }
 
+// pending returns the Pending of its Confirm.
+func (q *Question) pending() (indexes []uint16) {
+	var at uint16
+	for _, part := range q.parts {
+		for _, i := range part.indexes {
+			if needs := part.request.Common().Needs; needs != nil && needs[i] == wire.Pooled {
+				indexes = append(indexes, at)
+			}
+			at++
+		}
+	}
+	return indexes
+}
+
 func (q *Question) about(r Request) bool {
 	return slices.ContainsFunc(q.parts, func(p part) bool { return p.request == r })
 }
@@ -148,6 +162,7 @@ func (s *Set) AskApart(p *Peer, confirm *wire.Confirm, answer func([]wire.Holdin
 // send asks a question, behind all the blocks that p has been given.
 func (s *Set) send(p *Peer, q *Question, confirm *wire.Confirm) {
 	q.at, p.askedAt, p.asked = s.links.Now(), s.links.Now(), append(p.asked, q)
+	confirm.Pending = q.pending()
 	s.links.Send(p.Link, confirm, p.unsent.fill(p.Link))
 	p.unsent = unsent{}
 }
@@ -175,6 +190,7 @@ func (s *Set) sendWithBlocks(p *Peer, q *Question, confirm *wire.Confirm) {
 			part.request.Common().noteHere(part.indexes, here, s.host.Own().Horizon)
 			here = here[len(part.indexes):]
 		}
+		confirm.Pending = q.pending()
 		given.frames = append(given.frames, pack.Frame{Blocks: blocks})
 		s.links.Send(p.Link, confirm, given.fill(p.Link))
 	})

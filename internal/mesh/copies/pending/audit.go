@@ -196,6 +196,9 @@ func (a *Audit) makePage(s *pass) {
 	}
 	adopt := a.open[s.origin].old && s.peer.Link.Peer().Level < keepsOldCopies
 	page := &wire.Confirm{Cut: a.own(), Adopt: adopt, IDs: ids.front(min(ids.len-s.lacked, most))}
+	for i := range page.IDs {
+		page.Pending = append(page.Pending, uint16(i))
+	}
 	s.busy = true
 	if !s.sending {
 		s.page = page
@@ -207,7 +210,7 @@ func (a *Audit) makePage(s *pass) {
 		var blocks []claim.Block
 		var n int
 		if blocks, n, err = a.store.AnyBlocks(page.IDs, peers.PageBytes); err == nil {
-			page.IDs, page.Blocks = page.IDs[:n], wire.Pack(nil, blocks)
+			page.IDs, page.Pending, page.Blocks = page.IDs[:n], page.Pending[:n], wire.Pack(nil, blocks)
 			here, err = a.store.Held(page.IDs)
 		}
 	}, func() {
