@@ -1,0 +1,133 @@
+"""Holds each publish, read and stream of a record against the promises."""
+
+import base64
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import combinations
+from typing import TypeVar
+
+from blocks import Json, clock, micros, read_record
+from counting import Claim, numbers_of, withdrawals
+from history import Ack, History, reckon, results
+from scenarios import AT_LEAST
+from verdicts import Verdicts
+
+T = TypeVar("T")
+MOST_IN_DOUBT = 7  # a read is compared with every subset of so many claims and records
+
+
+def subsets(items: list[T]) -> Iterator[frozenset[T]]:
+    return (frozenset(some) for size in range(len(items), -1, -1) for some in combinations(items, size))
+
+
+class Calls:
+    def __init__(self, history: History, verdicts: Verdicts) -> None:
+        self.history, self.events, self.want = history, history.events, verdicts.want
+        self.policy = bool(history.scenario.policy)
+        self.records = frozenset(r for e in self.events["look"] for r in e["records"][1])
+        self.revoking = min((e["t0"] for e in self.events["command"] if e["args"][0] == "revoke"), default=0)
+        self.acks: dict[Claim, list[Ack]] = defaultdict(list)
+        for ack in history.acks:
+            self.acks[ack.claim].append(ack)
+
+    def check(self) -> None:
+        self.blocks()
+        self.publishes()
+        for e in self.events["publish"] + self.events["read"]:
+            if e["code"]:
+                self.answer(e)
+        for e in self.events["read"]:
+            if e["code"] in (200, 202, 404, 410):
+                self.read(e, e["path"].split("/")[-1].split("?")[0])
+        for e in self.events["stream"]:
+            for claim_id, count, _ in e["events"] or []:
+                if claim_id in self.history.claims:
+                    self.count(self.history.claims[claim_id], count, e["t"])
+
+    def blocks(self) -> None:
+        for e in self.events["block"]:
+            right = hashlib.sha256(base64.b64decode(e["payload"])).hexdigest() == e["id"][17:]
+            self.want("hash", right, "the content does not match", e["id"])
+        for claim_id in self.history.shown:
+            c = self.history.claims.get(claim_id)
+            self.want("hash", c, "nobody sent", claim_id)
+            self.want("ancestors", not c or c.finding, "nobody sent an ancestor of", claim_id)
+
+    def publishes(self) -> None:
+        named: dict[str, str] = {}
+        for e in self.events["publish"]:
+            for q, result in zip(e["requests"], results(e), strict=True):
+                if "id" in result:
+                    self.want("hash", result["id"] in self.history.claims, q, "became", result)
+                    first = named.setdefault(e["agent"] + str(q), result["id"])
+                    self.want("retry", first == result["id"], e["node"], e["t0"], first, result["id"], q)
+        for ack in self.history.acks:
+            c, r = ack.claim, ack.result
+            self.want("retry", r["copies"] == {"stored": 2, "local": 1}.get(r["status"], r["copies"]), r)
+            if r["status"] == "pending":
+                self.want("pending", "count" not in r and set(r["missing"]) <= set(c.parent_ids), r)
+            elif c.finding:
+                self.claim(c, r, ack.call)
+
+    def answer(self, e: Json) -> None:
+        self.want("sound", e["code"] != 500 and (e["code"] not in (429, 503) or e["retry"]), e)
+        self.want("coverage", e["connected"] and e["synced"], "no headers:", e)
+        self.want("horizon", e["code"] != 410 or self.policy, e)
+
+    def count(self, c: Claim, count: int, when: float) -> None:
+        origins = {r.origin for r in c.roots}
+        revoked = withdrawals(self.records)[0] if when > self.revoking else set()
+        self.want("claim count", len(origins - revoked) <= count <= len(origins), c.id, count, origins)
+
+    def claim(self, c: Claim, reply: Json, call: Json) -> None:
+        right = c.shown() | {"agent": c.origin, "parents": c.parent_ids, "finding": c.finding, "at": c.at}
+        given = reply | {name: micros(reply.get(name)) for name in ("at", "observed_at")}
+        wrong = {name: (given.get(name), value) for name, value in right.items() if given.get(name) != value}
+        self.want("inherited", not wrong, call["node"], c.id, wrong)
+        if "count" in reply:
+            self.count(c, reply["count"], call["t1"])
+
+    def may_have_expired(self, claim_id: str, call: Json) -> bool:
+        return self.policy and clock(claim_id) / 1e6 < call["t1"] - AT_LEAST
+
+    def owed(self, c: Claim, call: Json) -> bool:
+        return any(self.history.owes(call, ack) for ack in self.acks[c])
+
+    def read(self, e: Json, name: str) -> None:
+        connected, roster = map(int, e["connected"].split("/"))
+        recent = self.history.synced(e) > e["t0"] - 5.01
+        self.want("coverage", connected >= 0.45 * roster and recent, "an old view:", e)
+        if "findings" in e["path"]:
+            self.finding(e, name)
+        elif c := self.history.claims.get(name):
+            if e["code"] == 200 and c.finding:
+                self.claim(c, e["reply"], e)
+            if not self.may_have_expired(name, e):
+                self.want("horizon", e["code"] != 410, e)
+                self.want("coverage", e["code"] == 200 or not self.owed(c, e), "an owed claim:", e)
+
+    def finding(self, e: Json, finding: str) -> None:
+        """Looks for claims that give the answer, between those that it owed and those that had been sent."""
+        history = self.history
+        sent = [c for c in history.families[e["family"]] if history.sent[c.id] < e["t1"]]
+        if len(sent) > 150 or any(self.may_have_expired(c.id, e) for c in sent):
+            return
+        must: set[Claim] = set()
+        for c in reversed(sent):
+            if c in must or self.owed(c, e):
+                must.update(c.parents, [c])
+        doubts = [c for c in sent if c not in must]
+        records = [r for r in self.records if read_record(r)[1][4] in {c.origin for c in sent}]
+        earlier = (x for x in reversed(self.events["look"]) if x["node"] == e["node"] and x["t"] < e["t0"])
+        heeded = frozenset(next((x["records"][0] for x in earlier), []))
+        records = [r for r in records if r not in heeded]
+        if len(doubts) + len(records) > MOST_IN_DOUBT:
+            return
+        states = (some | must for some in subsets(doubts) if all(set(c.parents) <= some | must for c in some))
+        right = (
+            reckon(held, heeded | more).numbers.get(finding) for held in states for more in subsets(records)
+        )
+        self.want(
+            "count", (numbers_of(e["reply"]) if e["code"] == 200 else None) in right, "no state gives", e
+        )
