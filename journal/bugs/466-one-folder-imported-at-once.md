@@ -21,3 +21,5 @@ dated as they come, since they may be news. Results of one finding have one cloc
 
 **What is left.** Agents can still share out the runs if each imports the files with a command apiece, pipes in over 4,000 lines, or takes over an hour, or if two begin in one microsecond. With a command
 apiece, the requests are those of agents that each publish their own run and then the other's, which must count 2.
+
+What is left is [open, with a case](../design/corners-that-had-no-test.md).

@@ -52,3 +52,5 @@ By reading: a version is a summary and not a set. If both sides of a split publi
 If the far side has as many claims and a later one, its fall is believed. In a finding that has claims from before the horizon, only the greatest clock shows a lack.
 
 The far side of a split is now told apart by each node's share of the claims: see [760](760-pager-takes-the-far-side-for-a-successor.md). This fix also caused [761](761-upgraded-pager-pages-a-false-fall.md).
+
+What is left is [open, with a case](../design/corners-that-had-no-test.md).

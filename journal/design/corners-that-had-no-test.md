@@ -59,6 +59,8 @@ The manual had those with no star. It has gained a clause for each of the others
 | 480, 760* | A pager that is moved across a split can report that side's state. | The event is true of that side, and says what it covers. A missed page is the worse error. | Operations |
 | 772 | gcc's two static `get` are one finding. | [No log tells them apart](what-a-log-cannot-say.md). | Importing |
 
+A second model read this sorting, and counts 466 and 480 as wrong answers by what an earlier manual promised. We know no fix for either that does not miss a witness or a page, so each has a case in `test/open`.
+
 480 also tells of one run in which two pagers lacked a brief fall and rise. Five later runs did not show it, and we did not try again. A node that takes a resolve late has no such fall to tell.
 
 Topic: Tests
