@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type Collector struct {
 	pending atomic.Pointer[pending]
 	// unjudged counts the claims before the horizon that the cut had to spare, or that a restore has since brought.
 	unjudged atomic.Uint64
+	// kept counts those that it judged and kept. It is 0 until this process has made a cut.
+	kept     uint64
 	restores restores
 	// spared is the Awaited that is in the note.
 	spared atomic.Pointer[Awaited]
@@ -201,6 +204,10 @@ func (c *Collector) look(task Task, underReplicated bool) (proposed Cut, err err
 		unjudged = 0
 	}
 	err = c.withCounter(func(count Counter) {
+		if task.Policy.Total != 0 { // old claims that have come back may all go again, and the far horizon could not then retreat
+			old := count(task.Cut.Horizon)
+			task.Policy.Total += min(old-min(old, c.kept), math.MaxUint64-task.Policy.Total)
+		}
 		proposed = Propose(task.Policy, task.Cut, task.Clock, unjudged, held < smallStore || quiet || c.Full(), count)
 	})
 	if err != nil {

@@ -220,6 +220,7 @@ func (c *Collector) drop(ctx context.Context, leads bool) error {
 	c.dropTransit()
 	c.spared.Store(&spared)
 	c.unjudged.Store(p.missed + p.spared)
+	c.kept = p.judged - min(p.judged, p.spared+p.marking.Doomed.Len())
 	c.droppedAt, c.reported = time.Now(), ""
 	return nil
 }
