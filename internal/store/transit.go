@@ -8,8 +8,8 @@ import "tallowreach.example/echomem/claim"
 // AllInTransit is the IngestOptions.InTransit of blocks that are only being spread or pulled.
 func AllInTransit(*claim.ID) bool { return true }
 
-// InTransit reports whether the pool holds a claim only in that way. To ingest it otherwise makes it stay.
-func (s *Store) InTransit(id *claim.ID) bool { return s.pool.InTransit(id) }
+// KeepsPending reports whether the pool holds a claim that is not in transit. To ingest one again without that mark makes it so.
+func (s *Store) KeepsPending(id *claim.ID) bool { return s.pool.Keeps(id) }
 
 // DropTransit discards those from before a horizon. The lab may keep some, so the node must then compare itself with its peers anew.
 func (s *Store) DropTransit(horizon uint64) {

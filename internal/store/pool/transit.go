@@ -27,11 +27,12 @@ func ReadStamp(stamp uint32) (isCopy, inTransit bool) {
 // outlasts reports whether the block in a slot is in transit, and o is not.
 func (p *lists) outlasts(o *Orphan, slot Slot) bool { return p.inTransit[slot] && !o.InTransit }
 
-// InTransit is Holds for the blocks that are in transit.
-func (p *Pool) InTransit(id *claim.ID) bool {
+// Keeps is Holds for the blocks that are not in transit.
+func (p *Pool) Keeps(id *claim.ID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.inTransit[p.find(id)]
+	slot := p.find(id)
+	return slot != 0 && !p.inTransit[slot]
 }
 
 // DropTransit is Drop for the blocks in transit from before a clock.

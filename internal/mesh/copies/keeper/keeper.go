@@ -3,6 +3,7 @@ package keeper
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 // Store is the part of the store that a Keeper needs.
 type Store interface {
 	Held(ids []claim.ID) ([]store.Status, error)
-	InTransit(id *claim.ID) bool
+	KeepsPending(id *claim.ID) bool
 	Adopt(ids []claim.ID) error
 	Sync() error
 }
@@ -250,6 +251,8 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 	if len(adopted) > 0 {
 		err = k.store.Adopt(adopted)
 	}
+	// A peer must send any that is here only in transit. This comes first, since a cut may take such a one at any time.
+	maps.DeleteFunc(pending, func(id claim.ID, _ bool) bool { return k.store.KeepsPending(&id) })
 	held, lookErr := k.store.Held(asked)
 	if err = cmp.Or(err, lookErr); err != nil {
 		return nil, err
@@ -260,7 +263,7 @@ func (k *Keeper) ingest(group []*deposit) (results []store.Result, err error) {
 			d.answer.Held[i] = peers.Holding(held[i])
 		}
 		for _, at := range d.msg.Pending {
-			if d.answer.Held[at] == wire.Pooled && k.store.InTransit(&d.msg.IDs[at]) { // that would not last, so the peer must send it
+			if d.answer.Held[at] == wire.Pooled && pending[d.msg.IDs[at]] {
 				d.answer.Held[at] = wire.Absent
 			}
 		}
