@@ -62,9 +62,17 @@ func openURL(t testing.TB, url string) *tab {
 
 func signedIn(t testing.TB, n *node) *tab {
 	b := openPage(t, n)
-	b.enter("#sign-in input", n.agents[0].Token)
+	b.signIn(n.agents[0].Token)
 	b.await("#node", "n0042")
 	return b
+}
+
+// signIn waits for the status, which moves what a test would click, and for the first view, which takes the focus.
+func (b *tab) signIn(token string) {
+	b.t.Helper()
+	b.enter("#sign-in input", token)
+	b.await("footer", "Signed in as")
+	b.await("main[aria-busy=false]", "")
 }
 
 func run[T any](b *tab, action chromedp.Action[T]) (T, error) {
@@ -99,7 +107,7 @@ func (b *tab) visit(address string) {
 	// The view may be shown already, as "#/" is for no hash. The event would then clear what a test types next.
 	evaluate[bool](b, "new Promise((done) => { const was = location.hash; addEventListener('hashchange', () => done(true), {once: true});"+
 		"location.hash = `"+address+"`; if (location.hash === was) done(false) })")
-	b.await("main[data-address='"+address+"']", "")
+	b.await("main[aria-busy=false][data-address='"+address+"']", "")
 }
 
 // texts returns the text of each element that matches, with its white space collapsed.

@@ -40,7 +40,7 @@ func TestAnAnalystFollowsAFinding(t *testing.T) {
 	b.enter("#sign-in input", "not-a-token")
 	b.await("#refusal", "No agent on this node has that token")
 	b.screenshot("sign-in")
-	b.enter("#sign-in input", " "+n.agents[0].Token+" ")
+	b.signIn(" " + n.agents[0].Token + " ")
 	b.expect(".findings td:not([data-label='Last seen'], [data-label='Log scale'])",
 		"3", "1", "1,021", overflow, "exploitable", "3",
 		"1", "1", "40", "authd: token compared in variable time", "exploitable", "1",

@@ -48,6 +48,26 @@ func TestTextThatMayHaveBeenWithheldMeanwhileIsNotShownAgain(t *testing.T) {
 	}
 }
 
+// A browser tells of a new address some time after it has changed, and an answer can come in between.
+func TestALateAnswerIsNotShownUnderTheNextAddress(t *testing.T) {
+	b := signedIn(t, startNode(t))
+	shown := evaluate[string](b, `new Promise((done) => {
+		const real = window.fetch;
+		window.fetch = async (address, options) => {
+			const reply = await real(address, options);
+			if (!address.startsWith("v1/agents")) return reply;
+			const body = await reply.json();
+			history.pushState(null, "", "#/nodes"); // of which no event tells
+			setTimeout(() => done(document.querySelector("main").dataset.address));
+			return Object.assign(reply, { json: () => body });
+		};
+		location.hash = "#/agents";
+	})`)
+	if shown != "#/" {
+		t.Errorf("the page shows %q as the view of %s", b.texts("main h1"), shown)
+	}
+}
+
 func TestBackFocusesTheVeryLinkThatWasFollowed(t *testing.T) {
 	n := startNode(t)
 	n.observe(1, "s", "v", "")

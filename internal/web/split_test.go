@@ -31,7 +31,7 @@ func TestThePageFollowsARealSplit(t *testing.T) {
 			}
 		}
 		b := openURL(t, l.Nodes[0].API)
-		b.enter("#sign-in input", l.Nodes[0].Agents[0].Token)
+		b.signIn(l.Nodes[0].Agents[0].Token)
 		b.click("#nodes")
 		b.await("#unwell", "")
 

@@ -153,7 +153,7 @@ func TestWithTheNodeDown(t *testing.T) {
 	b.expect("#sign-out:not([hidden])")
 
 	p.down.Store(false)
-	b.enter("#sign-in input", n.agents[0].Token)
+	b.signIn(n.agents[0].Token)
 	b.click(".findings a")
 	b.await("h2", "Why the count is 3")
 	p.down.Store(true)

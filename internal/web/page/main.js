@@ -115,15 +115,18 @@ async function refreshView() {
   reading = mine;
   timers.view = setTimeout(() => report({ slow: true }), interval);
   const [path, query] = address();
+  const { hash } = location;
+  // An answer can come after the address has changed, and before the event that tells of it.
+  const outdated = () => mine.abandoned || location.hash !== hash;
   const startedAt = new Date().toISOString();
   let hopeless = false;
   try {
     const view = await (views.get(path) ?? findingsView)(mine, query);
-    if (mine.abandoned) return;
+    if (outdated()) return;
     present(view);
     report({ viewFailure: "", readAt: startedAt });
   } catch (error) {
-    if (mine.abandoned) return;
+    if (outdated()) return;
     showFailure(error);
     hopeless = statusOf(error) === 422;
   }
