@@ -775,3 +775,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Reviews and whole-lab checks
 
 - [Expiry reopened and lost joined bugs](bugs/1780-expiry-reopened-and-lost-joined-bugs.md)
+
+### Tests
+
+- [1920: The page showed a view under the next address](bugs/1920-a-view-under-the-next-address.md)
