@@ -770,6 +770,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1900. A stored claim's copy is pending for good](bugs/1900-a-stored-claims-copy-is-pending-for-good.md)
 - [1940. A new root kept back what it had pulled before it led](bugs/1940-a-new-root-kept-back-what-it-had-pulled.md)
 - [1941. A peer whose pull had brought nothing for 20 s could be the next one asked](bugs/1941-a-peer-that-brought-nothing-was-asked-again.md)
+- [1942. The second root could follow the first tree between two waves](bugs/1942-the-second-root-followed-between-two-waves.md)
+- [1943. Several pulls asked for turns at once, to replace one that was starved](bugs/1943-several-pulls-asked-to-replace-one.md)
 - [1960. Claims that come back move the far horizon](bugs/1960-returned-claims-move-the-far-horizon.md)
 
 ### Reviews and whole-lab checks

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -52,15 +51,8 @@ func TestANewRootNamesWhatItPulledBeforeItLed(t *testing.T) {
 func TestARootLinksToASpareBeforeItNeedsOne(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 20})
-	holders := func() []*node {
-		return slices.DeleteFunc(w.awake(), func(n *node) bool {
-			return !slices.ContainsFunc(slices.Collect(maps.Values(n.ends)), func(e *end) bool {
-				return e.purpose == wire.Copy && e.admitted && e.other.node == w.all[0]
-			})
-		})
-	}
-	each(slices.DeleteFunc(holders(), func(n *node) bool { return n.rank == w.nodes-1 }), (*node).kill)
-	w.within(5*time.Second, "linked to two", func() error { return unless(len(holders()) >= 2) })
+	each(slices.DeleteFunc(w.all[0].linkedForCopies(), func(n *node) bool { return n.rank == w.nodes-1 }), (*node).kill)
+	w.within(5*time.Second, "linked to two", func() error { return unless(len(w.all[0].linkedForCopies()) >= 2) })
 }
 
 func TestASilentRootIsSoonLeftIfTheOtherTreeHasFalteredMeanwhile(t *testing.T) {

@@ -116,7 +116,10 @@ func TestAShortBreakIsMendedForAWholeSubtree(t *testing.T) {
 func TestAPeerThatKeepsBackWhatItListedIsLeftForAnother(t *testing.T) {
 	t.Parallel()
 	w, n := pullingFrom(t, 10_000, func(m *wire.Supply) wire.Message { return &wire.Supply{Last: m.Last} })
-	w.within(time.Second, "shunned", func() error { return unless(len(w.endsTo(n, w.all[0])) == 0) })
+	w.within(time.Second, "shunned", func() error {
+		toItsKeeper := func(e *end) bool { return e.admitted && e.purpose == wire.Copy } // the liar may dial that again at once
+		return unless(w.shunned > 0 && len(slices.DeleteFunc(w.endsTo(n, w.all[0]), toItsKeeper)) == 0)
+	})
 	w.within(10*time.Second, "filled", func() error { return unless(len(n.store.log) == 10_000) })
 }
 

@@ -21,6 +21,8 @@ type wave struct {
 	since time.Duration
 	// firstAt is when the last of the first tree's waves ended, or 0 if none has since this one left. If that was full, it filled in filledIn.
 	firstAt, filledIn time.Duration
+	// ripe is set if this one is to follow that at once.
+	ripe bool
 	// announced is set if the next heartbeat would say something new.
 	announced bool
 	// The last frame left at leftAt. While its wave has more to send, goal is 1 more than the position at which that ends.
@@ -75,7 +77,7 @@ func (s *Spread) echo(tree int, a *arrival) {
 			w.falling = slices.DeleteFunc(w.falling, func(e *entry) bool { return e.echoed&only(tree) != 0 })
 			w.echo, w.news, w.since = append(w.echo, keys...), len(w.falling), s.links.Now()
 			if tree > 0 && a.frame.Heartbeat != nil {
-				w.firstAt = s.links.Now()
+				s.noteFirst(w)
 			}
 		}
 	}
