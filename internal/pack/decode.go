@@ -21,9 +21,6 @@ const (
 	stride = 32
 )
 
-// step is a sequence as it is carried out. Its copy is from a place in the text or, if that is negative, before the end of the dictionary's.
-type step struct{ literals, length, from int32 }
-
 // decoder is the memory that decoding one payload needs.
 type decoder struct {
 	steps    []step
@@ -53,15 +50,15 @@ func (r *decoder) block(d *Dictionary, block []byte, earlier []claim.Block) (tex
 	for i := range earlier {
 		start += copy(r.text[start:mostShared], earlier[i].Payload)
 	}
-	if !r.readSequences(&d.states, rest) {
-		return nil, false
+	n, stream := cutSequences(rest)
+	r.steps = slices.Grow(r.steps[:0], max(n, 0))[:max(n, 0)]
+	end, used := start, 0
+	if n > 0 {
+		end, used = d.readSteps(r.steps, stream, start)
 	}
-	end, used := r.locate(d.known, start)
-	if end < 0 || used > literals.count || end+literals.count-used > start+longestText {
+	if n < 0 || end < 0 || used > literals.count || end+literals.count-used > start+longestText {
 		return nil, false
-	}
-	prefetch(&d.known[:len(d.known)+1][len(d.known)], r.steps)
-	if !literals.read(r.literals[:literals.count], &d.huffmanTable) {
+	} else if !literals.read(r.literals[:literals.count], &d.huffmanTable) { // while what is to be copied comes into the cache
 		return nil, false
 	}
 	r.carryOut(d.known, start)
@@ -81,13 +78,12 @@ func bitsFrom(stream []byte, at int) uint64 {
 	return binary.LittleEndian.Uint64(stream[at>>3:at>>3+8:at>>3+8]) >> (at & 7)
 }
 
-// readSequences reads a block's second section into steps, each with its offset as it was written.
-func (r *decoder) readSequences(tables *[len(numbers)]stateTable, b []byte) bool {
-	var n int
+// cutSequences returns how many a block's second section has, or -1 if it is malformed.
+func cutSequences(b []byte) (n int, stream []byte) {
 	switch {
+	case string(b) == "\x00":
+		return 0, nil
 	case len(b) < 4:
-		r.steps = r.steps[:0]
-		return string(b) == "\x00"
 	case b[0] < 128:
 		n, b = int(b[0]), b[1:]
 	case b[0] < 255:
@@ -95,66 +91,10 @@ func (r *decoder) readSequences(tables *[len(numbers)]stateTable, b []byte) bool
 	default:
 		n, b = int(binary.LittleEndian.Uint16(b[1:]))+0x7f00, b[3:]
 	}
-	r.steps = slices.Grow(r.steps[:0], n)[:n]
-	return n > 0 && b[0] == repeatAllTables && readSteps(r.steps, tables, b[1:])
-}
-
-func readSteps(steps []step, tables *[len(numbers)]stateTable, stream []byte) bool {
-	at := bitsIn(stream) - offsetsLog - 2*lengthsLog
-	if at < 0 {
-		return false
+	if n == 0 || b[0] != repeatAllTables {
+		return -1, nil
 	}
-	v := bitsFrom(stream, at)
-	length := &tables[matchLengths][v%(1<<lengthsLog)]
-	offset := &tables[offsets][v>>lengthsLog%(1<<offsetsLog)]
-	literals := &tables[literalLengths][v>>(lengthsLog+offsetsLog)%(1<<lengthsLog)]
-	for i := range steps {
-		at -= int(literals.lowBits + length.lowBits + offset.lowBits)
-		if at < 0 {
-			return false
-		}
-		s, v := &steps[i], bitsFrom(stream, at)
-		s.literals, v = literals.value(v)
-		s.length, v = length.value(v)
-		s.from, _ = offset.value(v)
-		if i == len(steps)-1 {
-			break
-		}
-		at -= int(literals.nextBits + length.nextBits + offset.nextBits)
-		if at < 0 {
-			return false
-		}
-		offset, v = tables[offsets].after(offset, bitsFrom(stream, at))
-		length, v = tables[matchLengths].after(length, v)
-		literals, _ = tables[literalLengths].after(literals, v)
-	}
-	return at == 0
-}
-
-// locate turns the steps' offsets into places, for a text that starts at one. It returns where the last copy ends, or -1
-// if any is out of bounds, and how many literals come before that.
-func (r *decoder) locate(known []byte, at int) (end, literals int) {
-	last, second, third := int(firstRepeats[0]), int(firstRepeats[1]), int(firstRepeats[2])
-	steps := r.steps
-	for i := range steps {
-		s := &steps[i]
-		switch repeat := s.from - min(s.literals, 1); {
-		case s.from > 3:
-			last, second, third = int(s.from)-3, last, second
-		case repeat == 1:
-			last, second = second, last
-		case repeat == 2:
-			last, second, third = third, last, second
-		case repeat == 3:
-			return -1, 0
-		}
-		from := at + int(s.literals) - last
-		s.from, at, literals = int32(from), at+int(s.literals+s.length), literals+int(s.literals)
-		if at > mostShared+longestText || from < -len(known) || from^(from+int(s.length)-1) < 0 {
-			return -1, 0
-		}
-	}
-	return at, literals
+	return n, b[1:]
 }
 
 // carryOut writes the text of steps that have been located.

@@ -31,6 +31,15 @@ func newOracle(t testing.TB) *oracle {
 // reads reports whether the decoder takes a block, and fails if the library then reads it otherwise.
 func (o *oracle) reads(t testing.TB, earlier, block []byte) bool {
 	text, ok := o.block(trained(), slices.Grow(block, 8), []claim.Block{{Payload: earlier}})
+	if usesAssembly {
+		first := slices.Clone(text)
+		usesAssembly = false
+		second, alsoOK := o.block(trained(), slices.Grow(block, 8), []claim.Block{{Payload: earlier}})
+		usesAssembly = true
+		if ok != alsoOK || !bytes.Equal(first, second) {
+			t.Fatalf("block %x is %q in assembly, and %q in Go", block, first, second)
+		}
+	}
 	if !ok {
 		return false
 	}

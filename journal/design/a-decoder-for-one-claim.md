@@ -24,13 +24,13 @@ Two more were each timed beside the chosen one, when the machine was quieter:
 
 | | Warm | Cold | |
 | --- | --- | --- | --- |
-| [Sequences read in assembly](a-decoder-for-one-claim-assembly.patch), with BMI2 (applies to b52ce833) | 1.21 against 1.38 | 1.49 against 1.85 | Not kept: 2% of a refill is too little for 120 lines of assembly that read peers' bytes. |
+| Sequences read in assembly, with BMI2 | 1.21 against 1.38 | 1.49 against 1.85 | Refused at first, as 2% of a refill. Taken later, once unpacking had proved a tenth of a live claim's CPU. |
 | The dictionary on one huge page | 1.35 against 1.38 | 1.70 against 1.73 | No gain. I did not check that the kernel gave the page. |
 
 **The floor**, by estimate. A claim of the mix is 36 sequences and 46 literals. At 20 cycles for a sequence's chain of loads, 6 for a literal and 400 for the copies and the noise, that is 0.5 µs.
 Its 45 or so cold lines take 0.4 µs at 16 at a time, which could overlap. So the decoder is three to four times its floor. In a refill on an EPYC it takes 2.2 µs, frames and all.
 
-The earlier design had refused a private decoder, since peers' bytes reach it. This one is Go with its bounds checks, and its only assembly is the prefetch, which cannot fault.
+The earlier design had refused a private decoder, since peers' bytes reach it. This one copies in Go, with its bounds checks. Its assembly only fills the list of steps, and the tests hold it against the same in Go.
 It takes only the forms that our encoder writes. The library is its oracle: whatever it accepts, the library must read the same, under fuzzing and for each flipped bit of blocks of every form.
 
 A dictionary no longer has a library decoder with its buffers, and an encoder's index shares its text instead of unpacking a second copy.
