@@ -20,6 +20,7 @@ type Reader struct {
 	detail Detail
 	// unaided is set if it uses neither patches nor the Mender.
 	unaided bool
+	begun   bool // its first record may be read alone
 	// window is the bytes from position start on or, if it is of a kept or packed file, entries.
 	start  Position
 	window []byte
@@ -60,7 +61,24 @@ func (r *Reader) ReadSized(at Position, size int) (Record, error) {
 	if at >= r.start && at < r.start+Position(2*len(r.window)) {
 		size = max(size, min(2*len(r.window), mostReadAhead))
 	}
+	if !r.begun && r.reused == nil && r.detail == Unpacked && !r.unaided {
+		r.begun = true
+		s := r.log.segmentAt(at)
+		if s != nil && s.packed != nil {
+			return r.log.readAlone(at, size)
+		}
+	}
 	return r.readAhead(at, size)
+}
+
+// readAlone borrows the memory for opening a frame. Most Readers read one record, and would spend half their time on making that.
+func (l *Log) readAlone(at Position, size int) (record Record, err error) {
+	err = l.Each([]Position{at}, at+Position(size), func(borrowed Record) error {
+		record = borrowed
+		record.Payload = slices.Clip(slices.Clone(borrowed.Payload))
+		return nil
+	})
+	return record, err
 }
 
 func (r *Reader) inWindow(at Position) (Record, bool) {

@@ -183,19 +183,32 @@ func (r *blockReader) seek(key []byte) (found, equal bool) {
 	return false, false
 }
 
-// skipBelow passes the entries of unchanged lengths that their first new byte shows to be below a key. That has so many
+// skipBelow passes the entries that their first new byte shows to be below a key. That has so many
 // bytes in common with the present entry, and then one that is greater. Only step may follow.
 func (r *blockReader) skipBelow(matched int, next byte) {
-	block, end, entries := r.block, r.end, r.entries
-	unmatched, fixed := r.keyLen-matched, 1+r.valueLen
-	for ; end+1 < len(block); entries++ {
-		suffix := int(bits.RotateLeft8(block[end], -2)) // any flag makes it long
-		if suffix >= longSuffix || suffix > unmatched || suffix == unmatched && block[end+1] >= next || end+fixed+suffix > len(block) {
+	const longestHeader = 4 // whose varints are a byte each
+	block, end, entries, keyLen, valueLen := r.block, r.end, r.entries, r.keyLen, r.valueLen
+	for ; end+longestHeader < len(block); entries++ {
+		header, at := int(block[end]), end+1
+		suffix, ownKeyLen, ownValueLen := header>>2, keyLen, valueLen
+		if header&3 != 0 || suffix == longSuffix {
+			if suffix == longSuffix {
+				suffix, at = int(block[at]), at+1
+			}
+			// Masks choose here, since branches would be mispredicted.
+			ownKeyLen, at = keyLen^(keyLen^int(block[at]))&-(header>>1&1), at+header>>1&1
+			ownValueLen, at = valueLen^(valueLen^int(block[at]))&-(header&1), at+header&1
+			if suffix|ownKeyLen|ownValueLen >= 0x80 {
+				break
+			}
+		}
+		shared, after := ownKeyLen-suffix, at+suffix+ownValueLen
+		if shared < matched || shared > keyLen || shared == matched && block[at] >= next || after > len(block) {
 			break
 		}
-		end += fixed + suffix
+		end, keyLen, valueLen = after, ownKeyLen, ownValueLen
 	}
-	r.end, r.entries = end, entries
+	r.end, r.entries, r.keyLen, r.valueLen = end, entries, keyLen, valueLen
 }
 
 // eachEntry calls fn with every entry of a block.

@@ -50,7 +50,7 @@ func (s *ColumnSpec) unpack(dst, content []byte, skip int) (length int, err erro
 		slots = make([]slot, 96)
 	}
 	for ; first < n && length < len(dst); first += len(slots) {
-		slots = slots[:min(len(slots), n-first)]
+		slots = slots[:min(len(slots), n-first, (len(dst)-length+s.Row-1)/s.Row)]
 		if !s.unpackInto(slots, (*packedPage)(content), uint(first), uint(n)) {
 			return 0, errBadBlock
 		}
@@ -109,6 +109,12 @@ func (s *slot) put(at uint, value uint64) { binary.LittleEndian.PutUint64(s[at%m
 // unpackField fills a field of each slot, given where the first one's bits and values would lie.
 func (l layout) unpackField(slots []slot, to uint, page *packedPage, least uint64, presentAt, isWideAt, narrowAt, wideAt uint) {
 	narrow, wide := l.narrow(), l.wide()
+	if l&sparse == 0 && narrow == wide {
+		for i := range slots {
+			slots[i].put(to, least+bitsAt(page, wideAt+uint(i)*wide, wide))
+		}
+		return
+	}
 	for i := range slots {
 		has, isWide := uint(1), uint(1)
 		if l&sparse != 0 {

@@ -146,12 +146,23 @@ func (s *selection) touchedSince() (findings []uint64, all bool, err error) {
 		return nil, false, nil
 	}
 	seqs, all, err := s.clockList(s.since, 0).gather(mostTouched)
-	for i := 0; all && err == nil && i < len(seqs); i++ {
-		var r tally.Row
-		r, err = s.Index.Row(seqs[i])
-		seqs[i] = r.Finding
+	if !all || err != nil {
+		return nil, false, err
 	}
-	return seqs, all, err
+	// Most follow one another, and rows cost far less to unpack together.
+	slices.Sort(seqs)
+	for rest, n := seqs, 0; len(rest) > 0 && err == nil; rest = rest[n:] {
+		first := rest[0]
+		n = 1
+		for n < len(rest) && rest[n] == first+uint64(n) {
+			n++
+		}
+		err = s.Index.EachRow(first, first+uint64(n), func(r *tally.Row) bool {
+			rest[r.Seq-first] = r.Finding
+			return true
+		})
+	}
+	return seqs, true, err
 }
 
 // pick returns a finding if it matches. The cheap tests come first.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -60,13 +61,18 @@ func (b *Block) Each(fn func(finding uint64, verdict uint32, folded []byte)) {
 type codec struct {
 	compressor *zstd.Encoder
 	expander   *zstd.Decoder
+	// unshelved has blocks of the last shelf by their places. Every search reads those, since they have no filters yet.
+	unshelved *[shelfBlocks]atomic.Pointer[expansion]
 }
+
+type expansion struct{ compressed, subjects []byte }
 
 // newCodec has room for the writer and a sieve to compress at once. Only a bad option could make it fail.
 func newCodec() (c codec) {
 	c.compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
 		zstd.WithWindowSize(2*mostBlock), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
 	c.expander, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(16), zstd.WithDecoderMaxMemory(1<<20))
+	c.unshelved = new([shelfBlocks]atomic.Pointer[expansion])
 	return c
 }
 
@@ -83,6 +89,21 @@ func parseStored(block uint64, stored []byte) (Block, error) {
 		return Block{}, errCutShort
 	}
 	return Block{first: block, entries: rest[:size[0]], subjects: rest[size[0]:]}, nil
+}
+
+// expandOnce is expand for a block of the last shelf.
+func (b *Block) expandOnce(c codec, place int) error {
+	known := c.unshelved[place].Load()
+	if known != nil && bytes.Equal(known.compressed, b.subjects) {
+		b.subjects = known.subjects
+		return nil
+	}
+	compressed := bytes.Clone(b.subjects)
+	err := b.expand(c, new(BlockRoom))
+	if err == nil {
+		c.unshelved[place].Store(&expansion{compressed, b.subjects})
+	}
+	return err
 }
 
 func (b *Block) expand(c codec, room *BlockRoom) (err error) {

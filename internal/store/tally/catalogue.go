@@ -165,7 +165,13 @@ type BlockRoom struct{ stored, subjects []byte }
 // Block returns a block. One that has been swept away is empty.
 func (ix *Index) Block(block uint64, room *BlockRoom) (Block, error) {
 	b, err := ix.storedBlock(block, room)
-	if err == nil && ix.closed(block) {
+	if err != nil || !ix.closed(block) {
+		return b, err
+	}
+	place := slices.Index(ix.shelf, block)
+	if place >= 0 {
+		err = b.expandOnce(ix.codec, place)
+	} else {
 		err = b.expand(ix.codec, room)
 	}
 	return b, err

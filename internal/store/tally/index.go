@@ -86,13 +86,15 @@ type Index struct {
 	Graph lineage.Graph
 
 	unposted
-	held *ledger.Tip
+	held       *ledger.Tip
+	cachedRows *rowCache // only an Auditor has one
 }
 
 // unposted is what readers need of the writer's memory. Most is the newest entries of the lists that are posted in bulk, which are only appended to.
 type unposted struct {
-	tail openBlock // the catalogue's last
-	page []uint32  // the signer of each claim in the last page
+	tail  openBlock // the catalogue's last
+	shelf []uint64  // the closed blocks that have no filters yet
+	page  []uint32  // the signer of each claim in the last page
 
 	raisedBelow    uint64 // no drop has raised the sort key of this finding or a later one
 	retractedBelow uint64 // no retraction has this seq or a higher one

@@ -39,7 +39,6 @@ type Writer struct {
 	Meter        Meter
 	signers      signerTable
 	findingCount uint64
-	shelf        []uint64   // the closed blocks that have no filters yet
 	citations    []citation // those of the last sheet
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
