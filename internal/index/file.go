@@ -42,6 +42,7 @@ type file struct {
 
 	mapping    atomic.Pointer[[]byte]
 	unmappable atomic.Bool
+	checked    atomic.Pointer[unitSet] // see DB.CheckUnitsOnce
 }
 
 // extent is a unit's place in a file, checksum included.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"sync/atomic"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -39,10 +40,37 @@ func (s *Snapshot) Mapped(room *Snapshot, fn func(*Snapshot) error) (err error) 
 // it returns nil, also for a sector that the disk cannot give, and a read can then mend the unit.
 func (f *file) mappedContent(e extent) []byte {
 	defer func() { onlyFault(recover()) }()
-	if unit := f.mapped(e); f.isSound(unit, e.Offset) {
-		return unit[:len(unit)-sumSize]
+	unit := f.mapped(e)
+	word, bit := f.checked.Load().place(e)
+	if word == nil || unit == nil || word.Load()&bit == 0 {
+		if !f.isSound(unit, e.Offset) {
+			return nil
+		} else if word != nil {
+			word.Or(bit)
+		}
 	}
-	return nil
+	return unit[:len(unit)-sumSize]
+}
+
+// CheckUnitsOnce has mapped views test a unit's checksum only when it is first read. They then miss later damage, so it is for an audit.
+func (db *DB) CheckUnitsOnce() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, f := range db.files {
+		f.checked.Store(new(make(unitSet, f.size()/pageSize/64+1)))
+	}
+}
+
+// unitSet has a bit for each page's worth of a file. No two units of at least that size start in the same one.
+type unitSet []atomic.Uint64
+
+// place returns a nil word for a unit that has no bit.
+func (s *unitSet) place(e extent) (word *atomic.Uint64, bit uint64) {
+	page := uint64(e.Offset) / pageSize
+	if s == nil || e.Size < pageSize || page/64 >= uint64(len(*s)) {
+		return nil, 0
+	}
+	return &(*s)[page/64], 1 << (page % 64)
 }
 
 // onlyFault goes on with a panic that is no fault of memory.

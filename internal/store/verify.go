@@ -14,6 +14,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/manifest"
@@ -53,6 +54,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 		return a.Report, err
 	}
 	overlay.Settle()
+	s.db.CheckUnitsOnce()
 	s.db.OnMend(func(problem string) { a.problem(nil, problem) })
 	if found := s.manifest.Found(); found.Inner.Damaged || found.Outer.Damaged {
 		a.problem(nil, manifest.ErrDamaged.Error())
@@ -88,9 +90,11 @@ type audit struct {
 // auditor does so for some of the claims, on one goroutine.
 type auditor struct {
 	*audit
-	reader     ledger.Reader
+	ledger     ledger.State
+	decoder    claim.Decoder
+	held       ledger.Held
 	tally      *tally.Auditor
-	signatures sig.Batch
+	signatures *sig.Batch
 	signed     []claim.ID
 }
 
@@ -143,14 +147,20 @@ func (a *audit) checkClaims(ctx context.Context, p tally.Pinned, counts *tally.A
 }
 
 func (a *audit) checkBatch(p tally.Pinned, counts *tally.Audit, seqs []uint64) error {
-	return p.Index.Mapped(new(index.Snapshot), func(mapped *index.Snapshot) (err error) {
+	return p.Index.Mapped(new(index.Snapshot), func(mapped *index.Snapshot) error {
 		p.Index, p.Ledger = mapped, p.Ledger.On(mapped)
-		r := &auditor{audit: a, reader: p.Ledger.Reader(), tally: counts.Auditor(p)}
-		for i := 0; i < len(seqs) && err == nil; i++ {
-			err = r.checkClaim(seqs[i])
-		}
-		r.checkSignatures()
-		return err
+		from, to := seqs[0], seqs[len(seqs)-1]+1
+		return counts.Among(p, from, to, func(counts *tally.Auditor) error {
+			r := &auditor{audit: a, ledger: p.Ledger, tally: counts, signatures: signatureBatches.Get().(*sig.Batch), signed: make([]claim.ID, 0, len(seqs))}
+			err := p.Ledger.Each(from, to, func(record blocklog.Record) error {
+				seq := seqs[0]
+				seqs = seqs[1:]
+				return r.checkClaim(seq, record)
+			})
+			r.checkSignatures()
+			signatureBatches.Put(r.signatures)
+			return err
+		})
 	})
 }
 
@@ -160,10 +170,12 @@ func (a *auditor) checkSignatures() {
 	}
 }
 
-func (a *auditor) checkClaim(seq uint64) error {
-	h, err := a.reader.Load(seq)
-	if err != nil {
-		return err
+func (a *auditor) checkClaim(seq uint64, record blocklog.Record) error {
+	h := &a.held
+	*h = ledger.Held{Record: record}
+	a.decoder.Reset()
+	if err := a.decoder.Decode(record.Payload, &h.Claim, &h.ID); err != nil {
+		return fmt.Errorf("%w: %v: %w", blocklog.ErrDamaged, record.Position, err)
 	}
 	signer, known := a.signers.Signer(h.Enrolment)
 	a.expect(known, h.ID, ErrUnknownEnrolment.Error())
@@ -172,7 +184,7 @@ func (a *auditor) checkClaim(seq uint64) error {
 		a.signatures.Add(signer.Key, h.ID.SignedMessage(), h.Record.Signature)
 		a.signed = append(a.signed, h.ID)
 	}
-	indexed, held, err := a.reader.SeqOf(&h.ID)
+	indexed, held, err := a.ledger.SeqOf(&h.ID)
 	if err != nil {
 		return err
 	}
@@ -180,12 +192,12 @@ func (a *auditor) checkClaim(seq uint64) error {
 
 	parents := make([]uint64, len(h.Parents))
 	for i := range parents {
-		if parents[i], held, err = a.reader.SeqOf(&h.Parents[i]); err != nil || !held || parents[i] >= seq {
+		if parents[i], held, err = a.ledger.SeqOf(&h.Parents[i]); err != nil || !held || parents[i] >= seq {
 			a.expect(err != nil, h.ID, "it was accepted before its parent "+h.Parents[i].String())
 			return err
 		}
 	}
-	return a.tally.Claim(seq, &h, parents)
+	return a.tally.Claim(seq, h, parents)
 }
 
 // checkRanges checks the range tree against a new one.

@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
-	"tallowreach.example/echomem/internal/store/seqset"
 )
 
 // Audit checks what is noted of each claim against its parents, and against the
@@ -20,24 +20,46 @@ type Audit struct {
 	of                           *Writer
 	problem                      func(id *claim.ID, problem string)
 	claims, findings, inFindings atomic.Uint64
+	rowCaches                    sync.Pool
 }
 
 // Audit starts an audit of an index that does not change. It tells problem of each
 // that it finds, with the claim concerned or nil, on any goroutine.
 func (w *Writer) Audit(problem func(id *claim.ID, problem string)) *Audit {
-	return &Audit{of: w, problem: problem}
+	return &Audit{of: w, problem: problem, rowCaches: sync.Pool{New: func() any { return new(rowCache) }}}
 }
 
 // Auditor checks some of the claims, on one goroutine.
 type Auditor struct {
 	*Audit
-	w  *Writer  // it only reads
-	id claim.ID // of the claim in hand
+	w      *Writer         // it only reads
+	id     claim.ID        // of the claim in hand
+	stated claim.FindingID // by it, if it states one
+	// lastHead is of the finding before afterHead.
+	lastHead  Head
+	afterHead uint64
 }
 
-// Auditor returns one that reads the index's last snapshot.
-func (a *Audit) Auditor(p Pinned) *Auditor {
-	return &Auditor{Audit: a, w: &Writer{Index: Read(p), signers: signerTable{Signing: p.State.Signing}}}
+// Among calls fn with an Auditor for the claims of [from, to), which reads the index's last snapshot.
+func (a *Audit) Among(p Pinned, from, to uint64, fn func(*Auditor) error) error {
+	w := &Writer{Index: Read(p), signers: signerTable{Signing: p.State.Signing}}
+	w.cachedRows = a.rowCaches.Get().(*rowCache)
+	defer a.rowCaches.Put(w.cachedRows)
+	if err := w.scanRows(from, to, w.cachedRows.put); err != nil {
+		return err
+	}
+	return fn(&Auditor{Audit: a, w: w})
+}
+
+func (a *Auditor) head(finding uint64) (Head, error) {
+	if a.afterHead != finding+1 {
+		head, err := a.w.Head(finding)
+		if err != nil {
+			return head, err
+		}
+		a.lastHead, a.afterHead = head, finding+1
+	}
+	return a.lastHead, nil
 }
 
 func (a *Auditor) expect(ok bool, problem string) {
@@ -74,11 +96,15 @@ func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	if !r.States() {
 		return nil
 	}
-	head, err := a.w.Head(r.Finding)
+	head, err := a.head(r.Finding)
 	if err != nil || head.Representative != seq {
 		return err
 	}
-	return cmp.Or(a.checkFinding(r.Finding, head), a.checkCoveringEntries(r.Finding, head, h), a.checkSortKey(r.Finding, head, h), a.checkRuns(r.Finding, head))
+	eldest, err := a.checkFinding(r.Finding, head)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(a.checkCoveringEntries(r.Finding, head, h), a.checkSortKey(r.Finding, head, eldest), a.checkRuns(r.Finding, head))
 }
 
 // checkRuns checks that no two enrolments share a run in a finding whose sum says so.
@@ -104,13 +130,12 @@ func (a *Auditor) checkRuns(finding uint64, head Head) (err error) {
 	return cmp.Or(err, listErr)
 }
 
-// checkSortKey holds a finding's sort key against its claims and the table of sort keys.
-func (a *Auditor) checkSortKey(finding uint64, head Head, representative *ledger.Held) error {
-	eldest, eldestErr := a.w.eldestOf(finding, new(seqset.Set))
+// checkSortKey holds a finding's sort key against the clock of its eldest claim and the table of sort keys.
+func (a *Auditor) checkSortKey(finding uint64, head Head, eldest uint64) error {
 	clock, err := a.w.SortClockAt(finding, &head, math.MaxUint64)
-	want := SortKey{eldest.Clock, keptOf(StartOf(new(representative.Finding()))), finding}
+	want := SortKey{eldest, keptOf(StartOf(&a.stated)), finding}
 	_, listed, getErr := a.w.sortKeys.Get(want.appendKey(nil), nil)
-	err = cmp.Or(eldestErr, err, getErr)
+	err = cmp.Or(err, getErr)
 	a.expect(listed && clock == want.Clock && cmp.Or(head.Start, want.Start) == want.Start || err != nil, "its finding is not listed by its oldest claim")
 	return err
 }
@@ -205,7 +230,8 @@ func (a *Auditor) checkDescent(r *Row, parents []Row) error {
 
 func (a *Auditor) checkPlace(r *Row, h *ledger.Held, parents []Row) error {
 	if r.States() {
-		finding, found, err := a.w.Find(new(h.Finding()))
+		a.stated = h.Finding()
+		finding, found, err := a.w.Find(&a.stated)
 		a.expect(err != nil || found && finding == r.Finding, "it is in the wrong finding")
 		return err
 	}
@@ -237,7 +263,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	if err != nil || r.Starts() {
 		return err
 	}
-	if head, err := a.w.Head(r.Finding); err != nil || kept.Previous < head.Floor {
+	if head, err := a.head(r.Finding); err != nil || kept.Previous < head.Floor {
 		return err
 	}
 	want := Step{Claim: kept.Claim, Text: kept.Text, ReportRef: kept.ReportRef, KeyRef: kept.KeyRef}
@@ -269,27 +295,34 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	return err
 }
 
-// checkFinding works a finding's head out again from its claims.
-func (a *Auditor) checkFinding(finding uint64, kept Head) (err error) {
+// checkFinding works a finding's head out again from its claims, and returns the clock of the eldest.
+func (a *Auditor) checkFinding(finding uint64, kept Head) (eldest uint64, err error) {
+	eldest = math.MaxUint64
 	want := Head{LastStep: finding, Representative: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start, Keyed: kept.Keyed}
-	listErr := a.w.EachInFinding(finding, 0, func(r *Row) bool {
+	listErr := a.w.eachUnder(&kept, finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq
+		if r.Role == counting.Bystander && !r.States() {
+			return true
+		}
+		var s Step
+		s, err = a.w.StepOf(r)
+		if r.States() {
+			eldest = min(eldest, s.Clock)
+		}
 		if r.Role != counting.Bystander && !r.Starts() && !kept.Thinned() {
-			var s Step
-			s, err = a.w.StepOf(r)
 			a.expect(s.Previous == want.LastStep || err != nil, "its finding's steps leave one out")
 			want.LastStep = r.Seq
 		}
 		return err == nil
 	})
 	if err != nil || listErr != nil {
-		return cmp.Or(err, listErr)
+		return 0, cmp.Or(err, listErr)
 	}
 	a.findings.Add(1)
 	a.inFindings.Add(want.Claims)
 	a.expect(kept == want || kept.Thinned(), "its finding's numbers are not those of its claims")
-	return nil
+	return eldest, nil
 }
 
 // Finish checks that the index holds nothing beyond the claims.

@@ -163,8 +163,16 @@ func (w *Writer) join(r *Row, h *Head, s *Step) {
 // EachInFinding calls fn for a finding's claims from a seq on, in order, until it returns false.
 func (ix *Index) EachInFinding(finding, from uint64, fn func(*Row) bool) error {
 	h, err := ix.Head(finding)
-	more := err == nil
-	var stretch []Row
+	if err != nil {
+		return err
+	}
+	return ix.eachUnder(&h, finding, from, fn)
+}
+
+// eachUnder is EachInFinding, given the head.
+func (ix *Index) eachUnder(h *Head, finding, from uint64, fn func(*Row) bool) (err error) {
+	more := true
+	stretch := make([]Row, 0, min(h.Claims, markEvery))
 	upTo := func(last uint64, _ []byte) bool {
 		if ix.held.WasDropped(last) {
 			return true

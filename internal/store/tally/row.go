@@ -148,6 +148,8 @@ func (ix *Index) Row(seq uint64) (r Row, err error) {
 func (ix *Index) readRow(seq uint64, r *Row) error {
 	if seq >= ix.Claims() {
 		return errNoRow(seq)
+	} else if ix.cachedRows != nil {
+		return ix.cachedRows.read(ix.rows, seq, r)
 	}
 	var b rawRow
 	err := ix.rows.ReadAt(b[:], seq*rowSize)
