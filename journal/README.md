@@ -260,6 +260,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [Breaking the upgrade and the packed log](measurements/breaking-the-upgrade-and-the-packed-log.md)
 - [Checking the changed tests, and two limits](measurements/checking-the-changed-tests.md)
+- [The store against its targets](measurements/the-store-against-its-targets.md)
 
 ## Bugs
 
