@@ -197,7 +197,7 @@ func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
 			home := leaves[0]
 			l.Cut("the keeper hears one node", func(from, to int) bool { return from == keeper || to == keeper && from != home })
 			var parent httpapi.Claim
-			agentOf(t, l, leaves[1], 0).try(http.MethodPost, "/v1/claims", dated(observation("parent"), 100*time.Hour), &parent)
+			agentOf(t, l, leaves[1], 0).try(http.MethodPost, "/v1/claims", dated(observation(time.Now().String()), 100*time.Hour), &parent) // two tries must not confirm each other
 			answers := func(node int, id string, code int) bool {
 				for end := time.Now().Add(2 * time.Second); id != "" && time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
 					if codeOf(t, l, node, id) == code {
