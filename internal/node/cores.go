@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tallowreach.example/echomem/internal/hugepages"
 )
 
 const (
@@ -48,11 +50,12 @@ func (c *cores) narrowIfDue(now time.Time) {
 	}
 }
 
-// follow narrows and widens by the process's use of CPU, until done is closed.
+// follow narrows and widens by the process's use of CPU, until done is closed. The same samples say when to ask for huge pages.
 func (c *cores) follow(done <-chan struct{}) {
 	defer c.widen()
 	ticker := time.NewTicker(sampleEvery)
 	defer ticker.Stop()
+	var collapses hugepages.Schedule
 	for at, used := time.Now(), usedCPU(); ; {
 		select {
 		case <-done:
@@ -64,6 +67,9 @@ func (c *cores) follow(done <-chan struct{}) {
 			c.widen()
 		} else {
 			c.narrowIfDue(at)
+		}
+		if collapses.Due(used) {
+			go hugepages.Collapse()
 		}
 	}
 }

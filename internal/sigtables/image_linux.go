@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/hugepages"
 )
 
 const seals = unix.F_SEAL_WRITE | unix.F_SEAL_SHRINK | unix.F_SEAL_GROW
@@ -17,7 +18,7 @@ const seals = unix.F_SEAL_WRITE | unix.F_SEAL_SHRINK | unix.F_SEAL_GROW
 type image struct {
 	file   *os.File
 	info   os.FileInfo
-	mapped []byte
+	unmap  func() error
 	tables *sig.Tables
 }
 
@@ -49,15 +50,15 @@ func openImage(file *os.File) (*image, error) {
 	if info.Size() == 0 || info.Size() > sig.TablesBudget {
 		return nil, fmt.Errorf("%w: their file has %d bytes", sig.ErrDamagedTables, info.Size())
 	}
-	mapped, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_POPULATE)
+	mapped, unmap, err := hugepages.Map(file, int(info.Size()))
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		return nil, err
 	}
 	tables, err := sig.OpenTables(mapped)
 	if err != nil {
-		return nil, errors.Join(err, unix.Munmap(mapped))
+		return nil, errors.Join(err, unmap())
 	}
-	return &image{file, info, mapped, tables}, nil
+	return &image{file, info, unmap, tables}, nil
 }
 
 func (i *image) isIn(file *os.File) bool {
@@ -68,7 +69,7 @@ func (i *image) isIn(file *os.File) bool {
 func (i *image) close() {
 	if i != nil {
 		i.tables.Withdraw()
-		_ = unix.Munmap(i.mapped) // fails only on what is no map
-		_ = i.file.Close()        // nothing is written to it
+		_ = i.unmap()      // fails only on what is no map
+		_ = i.file.Close() // nothing is written to it
 	}
 }
