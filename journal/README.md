@@ -86,6 +86,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
 
+### Measuring speed
+
+- [Huge pages](design/huge-pages.md)
+
 ### Publishing and load
 
 - [A cheaper way in for publishes](design/a-lane-for-publishes.md)
@@ -234,6 +238,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
+- [The limits of the live path](measurements/the-limits-of-the-live-path.md)
 - [The writer in a refill](measurements/the-writer-in-a-refill.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
 - [What packing costs](measurements/what-packing-costs.md) (superseded)
