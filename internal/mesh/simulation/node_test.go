@@ -179,9 +179,6 @@ func (n *node) replaceDisk(log []int32, state protocol.State) {
 	for c := range n.w.claims {
 		if sc := &n.w.claims[c]; (sc.publisher == n || sc.publisher.peer.Ephemeral && lost.holds(int32(c))) && !sc.stored {
 			sc.forfeit = true
-		} else if sc.publisher == n && lost.holds(int32(c)) && !n.store.holds(int32(c)) {
-			sc.lostAt = n.w.now
-			sc.survivors = slices.DeleteFunc(slices.Clone(n.w.all), func(o *node) bool { return !o.store.durable(int32(c)) })
 		}
 	}
 }
