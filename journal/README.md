@@ -261,6 +261,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [Trying to break the faster live path](measurements/trying-to-break-the-faster-live-path.md)
 
+### Tests
+
+- [The simulation on fresh seeds](measurements/the-simulation-on-fresh-seeds.md)
+
 ### The store
 
 - [Breaking the upgrade and the packed log](measurements/breaking-the-upgrade-and-the-packed-log.md)
@@ -778,6 +782,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1941. A peer whose pull had brought nothing for 20 s could be the next one asked](bugs/1941-a-peer-that-brought-nothing-was-asked-again.md)
 - [1942. The second root could follow the first tree between two waves](bugs/1942-the-second-root-followed-between-two-waves.md)
 - [1943. Several pulls asked for turns at once, to replace one that was starved](bugs/1943-several-pulls-asked-to-replace-one.md)
+- [1944. Some simulated scenarios fail on a few seeds in 100 (open)](bugs/1944-some-scenarios-fail-on-a-few-seeds.md)
+- [1945. A refilled node is counted as connected without all that it had acknowledged (open)](bugs/1945-a-refilled-node-is-counted-without-its-old-claims.md)
 - [1960. Claims that come back move the far horizon](bugs/1960-returned-claims-move-the-far-horizon.md)
 
 ### Reviews and whole-lab checks

@@ -16,3 +16,5 @@ The first tree's inner nodes have about 1% more to do, so their queues hardly dr
 
 We guessed that the window's least trip creeps up under its own queue. Letting it rise a tenth as fast changed nothing: the worst of 300 seeds used 100% of the limit, against 98%.
 A lower target for the median would cure it, at a cost in what batches store ([the size of the window](../design/the-size-of-the-window.md)). It stays open.
+
+At cdaca993 the case failed as it should: seeds 501 to 1,100 passed, and seed 1,184 gave 610 ms.
