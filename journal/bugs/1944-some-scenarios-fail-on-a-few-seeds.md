@@ -10,7 +10,7 @@ But together they fail about one seed in four, so a change that shifts all of th
 | `ASlowRootOfACrowdedLab` | 21015 | 606 ms against 575, with a slow link |
 | `NodesThatAnswerAfterARaggedStart` | 21018 | One start of 3,000. The root took a claim to have been pulled, and only named it, so its child waited a grace. |
 | `AnOverloadDuringASplit` | 21022 | No agreement in 9 s. The median is 6.3. |
-| `OneNodesBacklogReachesAllSoon` | 21026 | One node refused reads for 0.7 s. |
+| `OneNodesBacklogReachesAllSoon` | 21026, and 21007 as the case ran these ten on 21001 to 21010, on build C | One node refused reads for 0.7 s. |
 | `ASecondCopyDespiteItsHolder` | 21029 | A root's second publish had no second copy in 10 ms. |
 | `ALabWhoseQueuesAreInItsSockets` | 21030 | The second root refused reads. |
 | `RootsCannotStopAudits` | 21033 | No agreement in 60 s. A feigned heal allows an audit every 30 s, and one node spent its first on a peer that lacked the claim too. |
