@@ -106,6 +106,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Short queues in a flood](design/short-queues-in-a-flood.md)
 - [Slow readers, frozen nodes and an import's answers](design/slow-and-frozen-callers.md)
 - [What a flood of publishes costs](design/what-a-flood-of-publishes-costs.md)
+- [Where a quiet publish waits](design/where-a-quiet-publish-waits.md)
 - [Zones: a 201 that outlasts its site (bug 1022)](design/zones.md)
 
 ### Repair and readiness
