@@ -249,11 +249,13 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Reviews and whole-lab checks
 
 - [A newcomer reads the short manual](measurements/a-newcomer-reads-the-short-manual.md)
+- [An outsider's record of failing labs](measurements/an-outsiders-record.md)
 - [Reading the design as a newcomer](measurements/design-review.md)
 - [Failures after the new store](measurements/failures-after-the-new-store.md)
 - [The last check](measurements/final-check.md)
 - [A newcomer's first days](measurements/first-days.md)
-- [Every promise, and what held it](measurements/promise-list.md)
+- [Every promise, and what held it](measurements/promise-list.md) (superseded)
+- [The promises at feature level 3, and what checks each](measurements/promises-at-level-3.md)
 - [Questions that only many machines can answer](measurements/questions-for-a-thousand-nodes.md)
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)

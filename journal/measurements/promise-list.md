@@ -1,5 +1,7 @@
 # Every promise, and what held it
 
+> Superseded by [The promises at feature level 3, and what checks each](promises-at-level-3.md).
+
 The list behind [final-check.md](final-check.md), drawn from the README, `docs/` and the interface that outside programs are
 written against. Speeds are left to docs/internals/performance.md. Test names leave out `Test`.
 

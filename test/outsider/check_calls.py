@@ -3,22 +3,14 @@
 import base64
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterator
-from itertools import combinations
-from typing import TypeVar
 
 from blocks import Json, clock, micros, read_record
 from counting import Claim, numbers_of, withdrawals
-from history import Ack, History, reckon, results
+from history import Ack, History, reckon, results, subsets
 from scenarios import AT_LEAST
 from verdicts import Verdicts
 
-T = TypeVar("T")
 MOST_IN_DOUBT = 7  # a read is compared with every subset of so many claims and records
-
-
-def subsets(items: list[T]) -> Iterator[frozenset[T]]:
-    return (frozenset(some) for size in range(len(items), -1, -1) for some in combinations(items, size))
 
 
 class Calls:

@@ -2,25 +2,27 @@
 
 from blocks import clock
 from counting import Claim
-from history import Look, reckon
+from history import Look, reckon, subsets
 from scenarios import KEEP_COUNT, WITNESSES
 from verdicts import Verdicts
 
 
 def check_drops(old: Look, new: Look, verdicts: Verdicts) -> None:
     """Judges each family that lost claims and gained none."""
-    if old.records != new.records:
-        return
     for family, before in old.families.items():
         after = new.families.get(family, frozenset())
         if after is before or family in old.moving or family in new.moving or not after < before:
             continue
         if all(clock(c.id) < new.horizon for c in before - after):
-            check_drop(before, after, new, verdicts)
+            # A record that came between the looks may have come before the drop, or after it.
+            views = (old.records | more for more in subsets(list(new.records - old.records)))
+            verdicts.add_best(check_drop(before, after, records, new) for records in views)
 
 
-def check_drop(before: frozenset[Claim], after: frozenset[Claim], look: Look, verdicts: Verdicts) -> None:
-    was, now = reckon(before, look.records), reckon(after, look.records)
+def check_drop(
+    before: frozenset[Claim], after: frozenset[Claim], records: frozenset[str], look: Look
+) -> Verdicts:
+    was, now, verdicts = reckon(before, records), reckon(after, records), Verdicts()
     far = any(clock(c.id) < look.far_horizon for c in before - after)
     plain = "total" if far else "drop"
 
@@ -55,3 +57,4 @@ def check_drop(before: frozenset[Claim], after: frozenset[Claim], look: Look, ve
             elif reported and old["joined_count"] >= KEEP_COUNT:
                 enough = new["joined_count"] >= min(old["joined_count"], WITNESSES)
                 want(joined, enough, "too few witnesses stayed", f)
+    return verdicts

@@ -6,12 +6,15 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import combinations
 from pathlib import Path
+from typing import TypeVar
 
-from blocks import Json, Signer, clock, decode, id_of, micros
+from blocks import Json, Signer, clock, decode, id_of, micros, stamp
 from counting import Claim, Reckoning
 from scenarios import SCENARIOS
 
+T = TypeVar("T")
 Events = dict[str, list[Json]]  # by op
 
 
@@ -21,6 +24,10 @@ def load(path: Path) -> Events:
         for event in map(json.loads, file):
             events[event["op"]].append(event)
     return events
+
+
+def subsets(items: list[T]) -> Iterator[frozenset[T]]:
+    return (frozenset(some) for size in range(len(items), -1, -1) for some in combinations(items, size))
 
 
 def results(publish: Json) -> list[Json]:
@@ -65,6 +72,7 @@ class History:
         self.events = events
         lab = events["lab"][0]
         self.scenario = SCENARIOS[lab["scenario"]]
+        self.wrong_clocks = any("clocks" in fault for fault in self.scenario.faults)
         self.permanent = set(lab["permanent"])
         self.signers = {s.name: s for s in map(Signer, lab["enrolments"])}
         self.claims: dict[str, Claim] = {}
@@ -83,23 +91,29 @@ class History:
                 self.families[c.family].append(c)
 
     def _rebuild(self) -> None:
-        """Makes claims of the requests. Only a claim's `after` is taken from the lab."""
-        afters: dict[tuple[bytes, int], set[int]] = defaultdict(set)
+        """Makes claims of the requests. A node may choose `after`, and correct a default time."""
+        chosen: dict[tuple[bytes, int], set[tuple[int, int]]] = defaultdict(set)
         for block in self.events["block"]:
             items = decode(base64.b64decode(block["payload"]))[0]
-            afters[items[3], items[4]].update(items[15:16])
+            chosen[items[3], items[4] % 10**6].add((items[4], sum(items[15:16])))
         for e in self.events["publish"]:
             signer = self.signers[e["agent"]]
             for q, family, result in zip(e["requests"], e["families"], results(e), strict=True):
-                tried = afters[signer.id, micros(q.get("at") or q["default_at"])] | {0}
-                ids = {id_of(q, signer, after): after for after in tried}
-                if "id" in result and result["id"] not in ids:
-                    ids[id_of(q, signer, clock(result["id"]) - 1)] = clock(result["id"]) - 1
-                for claim_id, after in ids.items():
-                    self.claims.setdefault(claim_id, Claim(claim_id, q, signer, after, family))
-                    self.sent[claim_id] = min(e["t0"], self.sent.get(claim_id, e["t0"]))
-                if result.get("id") in ids:
-                    self.acks.append(Ack(self.claims[result["id"]], e, result, self._excused(e, result)))
+                given = micros(q.get("at") or q["default_at"])
+                tried = chosen[signer.id, given % 10**6] | {(given, 0)}
+                if "id" in result and result["id"] != id_of(q, signer):
+                    tried |= {(micros(result["at"]), after) for after in (0, clock(result["id"]) - 1)}
+                for at, after in tried:
+                    if at != given and not (
+                        self.wrong_clocks and "at" not in q and (at - given) % 10**6 == 0
+                    ):
+                        continue
+                    dated = q if at == given else q | {"at": stamp(at / 1e6)}
+                    claim_id = id_of(dated, signer, after)
+                    c = self.claims.setdefault(claim_id, Claim(claim_id, dated, signer, after, family))
+                    self.sent[c.id] = min(e["t0"], self.sent.get(c.id, e["t0"]))
+                    if result.get("id") == c.id:
+                        self.acks.append(Ack(c, e, result, self._excused(e, result)))
 
     def _excused(self, call: Json, result: Json) -> bool:
         if result["status"] == "stored":
@@ -121,8 +135,7 @@ class History:
         """Returns the time before which an answer has all that its connected nodes acknowledged."""
         if call["synced"] == "never":
             return 0
-        wrong_clocks = any("clocks" in fault for fault in self.scenario.faults)
-        return float(call["t0"] - 5) if wrong_clocks else micros(call["synced"]) / 1e6
+        return float(call["t0"] - 5) if self.wrong_clocks else micros(call["synced"]) / 1e6
 
     def owes(self, call: Json, ack: Ack) -> bool:
         """Tells whether an answer must reflect a claim, expiry aside."""

@@ -91,11 +91,17 @@ async def record(name: str, seed: int, seconds: float, folder: Path) -> None:
                 for path in ("/v1/feed", f"/v1/watch?{WATCHES[i % len(WATCHES)]}")
             ]
             async with asyncio.TaskGroup() as load:
-                for work in traffic.agents(scenario.batched), traffic.authority(), traffic.looks():
+                for work in (
+                    traffic.agents(scenario.batched),
+                    traffic.authority(scenario.void_every),
+                    traffic.looks(),
+                ):
                     load.create_task(work)
                 for _ in range(2 * scenario.backups):
                     load.create_task(traffic.backups())
                 await faults.inflict(scenario.faults, seconds)
+                if scenario.late_loss:
+                    await faults.lose_disk()
                 traffic.on = False
             await lab.audit("final")
             for stream in streams:

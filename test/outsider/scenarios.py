@@ -19,6 +19,8 @@ class Scenario:
     zones: bool = False
     policy: tuple[str, ...] = ()
     backups: bool = False
+    late_loss: bool = False  # its only lost disk comes last, when old pending claims have crossed many drops
+    void_every: int = 15  # seconds
     batched: int = 100  # claims a second in batches, beside the single ones
 
 
@@ -29,7 +31,10 @@ SCENARIOS = {
     "damage": Scenario(("starve", "long_split", "damage", "damage", "damage", "lose_index"), batched=600),
     "backups": Scenario((*COMMON, "power_cut", "damage"), nodes=3, backups=True),
     "expiry": Scenario((*COMMON, "long_split", "outage", "lose_disk", "lose_index"), policy=POLICY),
-    "total": Scenario((*COMMON, "long_split", "outage", "power_cut", "blackout"), policy=TOTAL, backups=True),
+    "voids": Scenario((*COMMON, "outage"), nodes=3, policy=POLICY, void_every=2, late_loss=True),
+    "total": Scenario(
+        (*COMMON, "long_split", "outage", "power_cut", "blackout"), policy=TOTAL, backups=True, late_loss=True
+    ),
     "returns": Scenario(
         ("kill", "long_split", "old_disk", "outage", "restore", "restore"), policy=TOTAL, backups=True
     ),

@@ -125,7 +125,7 @@ class Traffic:
         """Publishes a claim. A few are cited first, and sent late or never."""
         family = self.next_family()
         signer = self.rng.choice(family.agents)
-        if self.rng.random() > 0.01:
+        if self.rng.random() > 0.02:
             return self.publish(signer, [(family, self.compose(family, signer))])
         q = self.statement(family, "observe") | {"at": stamp(time.time())}
         family.claims.append((id_of(q, signer), signer, q))
@@ -165,7 +165,7 @@ class Traffic:
                 for job in work:
                     self.calls.create_task(self.counted(job))
 
-    async def authority(self) -> None:
+    async def authority(self, void_every: int) -> None:
         """Voids a few seconds of an agent now and then, and revokes one agent."""
         turn = 0
         while self.on:
@@ -175,7 +175,7 @@ class Traffic:
             if turn == 50:
                 name = self.rng.choice([s.name for s in self.signers if s.name != self.nodes[s.node].reader])
                 await self.lab.command(node, "revoke", "agent", name, self.lab.authority, "--stale")
-            elif turn % 15 == 0:
+            elif turn % void_every == 0:
                 since = time.time() - self.rng.uniform(5, 30)
                 span = f"--since={stamp(since)}", f"--until={stamp(since + 5)}", "--dated-only", "--stale"
                 await self.lab.command(node, "void", "agent", signer.name, *span, self.lab.authority)

@@ -1,6 +1,7 @@
 """The promises that are checked, with their numbers in journal/measurements/promises-at-level-3.md."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 PROMISES = {
     "stored": "B1 S1 S2 N1 N3: a 201 survives crashes, power cuts, and the loss of a disk or a zone",
@@ -39,3 +40,12 @@ class Verdicts:
         self.checks[promise] += 1
         if not kept:
             self.breaches[promise].append(" ".join(map(str, evidence))[:900])
+
+    def add_best(self, readings: Iterable["Verdicts"]) -> None:
+        """Adds the first reading of some events that has no breach, or else the last."""
+        for reading in readings:
+            if not reading.breaches:
+                break
+        self.checks.update(reading.checks)
+        for promise, breaches in reading.breaches.items():
+            self.breaches[promise] += breaches
