@@ -73,6 +73,6 @@ All but the test of 1,000 nodes passed on seeds 1 to 6 just before the last chan
 At the end, the scenarios of heals and splits passed on about 20 seeds, and ten variants with unused draws failed neither of the two tests. Four tests of overload ran on 100 fresh seeds, and one run failed ([818](../bugs/818-overload-tests-fail-on-some-seeds.md)).
 The least slack beside that is in `TenTimesItsCapacity` (99%), `ALongHeal` (97%) and `AFirstStart` (92%).
 
-[A later sweep](../measurements/the-simulation-on-fresh-seeds.md) ran most of it.
+[A later sweep](../measurements/the-simulation-on-fresh-seeds.md) ran it.
 
 Topic: Tests

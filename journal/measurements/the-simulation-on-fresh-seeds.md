@@ -4,7 +4,7 @@ The aim was that the whole simulation passes on 30 fresh seeds, and the scenario
 
 ## What ran
 
-There were 18,370 runs, on seeds from 21001 up. Each test that was there at A ran on at least 30 seeds, but for `AThousandNodes`, on 26. Of the 107 tests of flow and heals, 77 ran on 100, and the dearer ones on at least 89.
+There were 18,770 runs, on seeds from 21001 up. Each test that was there at A ran on at least 30 seeds. Of the 107 tests of flow and heals, each ran on 100.
 The machine was busy, so the sweep went on from one build to the next, and no one build had all of it. [The table](the-simulation-on-fresh-seeds.csv) has each test's seeds on each.
 
 | Build | Its mesh and simulation | Beside the sweep |
