@@ -788,6 +788,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1944. Some simulated scenarios fail on a few seeds in 100 (open)](bugs/1944-some-scenarios-fail-on-a-few-seeds.md)
 - [1945. A refilled node is counted as connected without all that it had acknowledged (open)](bugs/1945-a-refilled-node-is-counted-without-its-old-claims.md)
 - [1960. Claims that come back move the far horizon](bugs/1960-returned-claims-move-the-far-horizon.md)
+- [1961. A stream that was held back outlived its store](bugs/1961-a-stream-outlives-its-store.md)
 - [2060. A lab in which every node catches up is slow to be ready (open)](bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
 

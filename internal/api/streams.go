@@ -219,9 +219,9 @@ func (s *stream[E]) sendNext(ctx context.Context) error {
 		return s.encode(out, events, &peers)
 	})
 	switch {
-	case heldBack:
+	case heldBack: // the mesh of a store that has failed is never ready again
 		out.empty()
-		return pause.For(ctx, readyPoll)
+		return cmp.Or(s.server.Store.Err(), pause.For(ctx, readyPoll))
 	case err != nil || out.bytes == 0:
 		return err
 	}

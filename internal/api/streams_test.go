@@ -2,6 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -90,6 +94,23 @@ func TestAStreamHoldsBackWhileCatchingUp(t *testing.T) {
 	must(n.ann.AddRecords(t.Context(), n.lab.RevokeAgent("bob"))) // what catching up brings
 	n.mesh.catchingUp.Store(false)
 	equal(t, "once caught up", must(feed.Next()), client.FeedEvent{ID: id, Count: 0})
+}
+
+// A node that reopens its store has a new mesh, and the old one is never ready again.
+func TestAStreamEndsWithItsStore(t *testing.T) {
+	for _, path := range []string{"/v1/feed", "/v1/watch?min_count=1"} {
+		for _, catchingUp := range []bool{false, true} {
+			n := newTestNode(t)
+			request := must(http.NewRequestWithContext(soon(t), http.MethodGet, n.url+path, nil))
+			request.Header.Set("Authorization", "Bearer "+n.keys["ann"].Token)
+			reply := must(http.DefaultClient.Do(request))
+			n.mesh.catchingUp.Store(catchingUp)
+			equal(t, "closing", n.store.Close(), nil)
+			_, err := io.ReadAll(reply.Body)
+			equal(t, "the status", reply.StatusCode, http.StatusOK)
+			equal(t, fmt.Sprintf("the end of %s, catching up: %v", path, catchingUp), errors.Join(err, reply.Body.Close()), nil)
+		}
+	}
 }
 
 func TestARevokedAgentsStreamEnds(t *testing.T) {
