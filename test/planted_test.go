@@ -45,6 +45,7 @@ func plantedBugs(t *testing.T) (all []plantedBug) {
 var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	"no-fault": func(t *testing.T, plan lab.Plan) *recorded {
 		run := record(t, lab.Up(t, plan))
+		run.play("dropped", rareCase.relayOfADroppedBody)
 		time.Sleep(6 * time.Second)
 		return run
 	},
@@ -72,7 +73,8 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	},
 	"power-cut": func(t *testing.T, plan lab.Plan) *recorded {
 		l := upOnRealDisks(t, plan)
-		run := recordAt(t, l, 1000) // one claim in 500 stays pending, and some must
+		run := recordAt(t, l, 1000)
+		run.play("orphan", rareCase.orphan)
 		time.Sleep(7 * time.Second)
 		l.CutPower(l.All()...)
 		l.Start(l.All()...)
@@ -83,8 +85,12 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	"expiry": func(t *testing.T, plan lab.Plan) *recorded {
 		l := lab.Up(t, plan)
 		run := recordAt(t, l, 1000)
+		run.play("confirmed", rareCase.twoWitnesses)
+		run.play("resolved", rareCase.resolved)
+		played := history.Now()
 		l.Retain(history.Policy{Claims: 1000, Step: time.Second, Grace: 4 * time.Second, KeepCount: 2}, 0)
 		time.Sleep(9 * time.Second)
+		run.awaitHorizonAfter(played)
 		l.Split(0)
 		time.Sleep(6 * time.Second)
 		l.Heal()

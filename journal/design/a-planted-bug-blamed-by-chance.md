@@ -28,4 +28,19 @@ The old bug had 4 to 14 in eight more runs, and 7 to 18 lost claims.
 `retraction-goes-by-its-id` changes a count only where a backdated retraction has a standing claim between it and its parent. The usual load backdates one claim in a hundred, and the checker saw 14, 18, 38, 0 and 0 wrong answers in five runs.
 The bug now has a scenario of its own, which backdates one in ten: 122, 187, 231 and 326. With the bug off, that scenario kept every promise in the same four runs. No other scenario has changed.
 
+## Cases that are played, and not drawn
+
+`dropped-body-comes-back` was missed once: its 1,184 claims had five relays that dropped a body, and no relay of any of them. `witnesses-pin-nothing` once lost 579 claims with no wrong fall, probably since every finding that fell had another excuse.
+Now every agent first plays the rare case, on a subject of its own. Violations in one run before and one after:
+
+| Bug | Before | After |
+| --- | --- | --- |
+| `dropped-body-comes-back` | 19 | 155 |
+| `witnesses-pin-nothing` | 37 | 209 |
+| `two-witnesses-pin-nothing` | 8 | 125 |
+| `resolve-expires-before-its-finding` | 7 | 47 |
+| `pool-forgotten-at-restart` | 9 | 31 |
+
+The two bugs of a total are still thin: 0 and 4 on a starved machine, and only 1 and 8 with played cases, which were therefore left out.
+
 Topic: Tests
