@@ -40,7 +40,7 @@ Every full run is listed. Each took 5 to 6 minutes on six cores of a busy machin
 | 515cb18d | 209762 | 1960. And as three clocks of five were stepped at once, two claims' right `default_at` was moved back by 30 and 60 s. |
 | 090fd1ab | 908435 | 1960 was gone. 1961: one node's feed and watch fell silent for good when it reopened a damaged store, and missed 9,790 claims. |
 
-A node corrects a default time by the median clock, so the checker now allows whole seconds of that where clocks are wrong. The API's manual does not mention it.
+A node corrects a default time by the median clock, so the checker now allows whole seconds of that where clocks are wrong. The API's manual now says so.
 
 By reading, 1961 is a stream that is held back as its store fails: it goes on asking the old mesh whether the node is ready, and sends only heartbeats. Two tries to repeat it on a ready node failed.
 

@@ -37,10 +37,10 @@ list that was made at 0.2.0 (6bb436f), and keeps every number of that list. N is
 | S9 to S11 | Another program can work out a block, its id and its finding from the manual. A body keeps every byte. | **hash**, `TheWrittenFormatGivesTheSameBlocks` |
 | S12 ‡, S13 ‡ | Nodes of one host are not each other's copy. A publisher asks a second peer if the first is late. | `TwoSpellingsOfAHostAreOneHost`, `AFrozenPeerDelaysNoOther` |
 | S14 | The gauge of claims with one copy is never 0 while there is one. | `ASecondCopyIsVoidOnceItsDiskIsWiped` |
-| S15 ‡ | Nothing is acknowledged after a failed flush, and the node recovers by itself. | `AFailedFlushIsNeverFollowedByAnAcknowledgement` |
+| S15 | Nothing is acknowledged after a failed flush, and the node recovers by itself. | `AFailedFlushIsNeverFollowedByAnAcknowledgement` |
 | S16 ‡, S17, S18 | Damage is found and made good from peers. A lost index is rebuilt. A sector that nobody can replace keeps the node out of service. | **hash**, **count**, `FlippedBitsUnderLoad`, `internal/blocklog` |
 | S19 | A full disk gives 507, loses nothing, and recovers with no restart. | `FullDiskUnderLoad` |
-| S20 ‡, S21 ‡ | A store that was just copied, and a record that shows, outlive a power cut. | `AFolderThatWasJustCopiedSurvivesAPowerCut`, `internal/identity` |
+| S20, S21 | A store that was just copied, and a record that shows, outlive a power cut. | `AFolderThatWasJustCopiedSurvivesAPowerCut`, `internal/identity` |
 | S22 ‡ | No position wraps at 32 bits. | `PositionsAndReferencesPassTheirOldLimits` |
 | S23 †, S24 | Memory follows neither the store nor a slow reader: 1 GiB for 200 million claims, or 3 GiB under a policy. | `NoCallTakesANodePastItsMemory`, `bench/store` |
 
@@ -93,10 +93,10 @@ list that was made at 0.2.0 (6bb436f), and keeps every number of that list. N is
 | E1, E2, E7 | Nothing expires without a policy. The newest claims, the young ones and the confirmed findings stay, whatever one clock says. | **horizon**, **drop**, `test/expiry_clocks_test.go` |
 | E3 † | A looser policy undoes a mistake within the grace. | `test/expiry_policy_test.go` |
 | E4, E5, E8 | Retractions, ancestors and all that decides a kept count stay, so no kept count changes. | **drop**, **ancestors**, Expiry |
-| E6 ‡, E13 | An acknowledged claim stays until the policy lets it go, and a pending one however old it is. | **stored**, **local**, **pending** |
+| E6 †, E13 | An acknowledged claim stays until the policy lets it go, and a pending one however old it is. | **stored**, **local**, **pending** |
 | E9, E10 †, E11, E12 † | What has expired gets 410. No stream, list or export skips a kept claim in silence. | **horizon**, **feed**, `test/expiry_readers_test.go` |
 | E14, E15 ‡, E19 | Nodes drop together and agree within 60 s. Expired claims do not go round again. | **agreement**, `test/expiry_returns_test.go` |
-| E16 †, E17 ‡, E18 | The horizon keeps moving, and calls, kills and power cuts are safe meanwhile. | **drop**, `ExpiryThroughPowerCuts`, `RestoredClaimsExpireAgain` |
+| E16 †, E17 †, E18 | The horizon keeps moving, and calls, kills and power cuts are safe meanwhile. | **drop**, `ExpiryThroughPowerCuts`, `RestoredClaimsExpireAgain` |
 | E20, E25 | A dry run says what would go. The status has the horizon. | `internal/retention`, `test/manual_test.go` |
 | E21 †, E22 † | The stated size of disk is enough, and a policy frees a full one. | `test/expiry_full_test.go`, `bench/store` |
 | E23, E24 | Backups more often than `--at-least` lose nothing, and an archive can be read in a lab of its own. | **backup**, `ReadingAnArchiveLeavesTheLiveLabAlone` |
@@ -203,7 +203,7 @@ URLs are masked, and some crashes have new names (K32, K35).
 | E16 | A busy lab drops when a tenth is due. | Since 0.3.0 it waits for a quarter. |
 | C12, E21, H26 | A conclusion outlives its roots. A disk needs 1.4 times what is kept. A lag of 500 ms brings 429. | Since 0.3.0 it falls with them, a disk needs 1.6 times, and a publish first waits up to 6 s. |
 
-**Weaker, and not listed as breaks.**
+**Weaker, and since added to the changelog's breaks.** The product keeps none of these in its old wording.
 
 | | Was | Is |
 | --- | --- | --- |
@@ -213,14 +213,14 @@ URLs are masked, and some crashes have new names (K32, K35).
 | K25 | Forty agents that import one report count 1. | Agents that race through several files can each count, and so can an excerpt past a log's first 256 reports. |
 | F12 | A pager that moves reports only what changed meanwhile. | Across a split it may report that side's state. |
 
-**No longer stated.** These five bear on losing data:
+**Lost, and since put back.** These five bear on losing data. A second model checked each in the code.
 
-- S15: a failed flush is never followed by an acknowledgement. The manual says only that the store is reopened.
+- S15: a failed flush is followed by no acknowledgement until the store is reopened.
 - S20, S21: a store that was just copied, and a record that shows, are flushed.
-- E6: a node drops none of its agents' claims before a peer has been offered them.
-- E17: no node drops claims during a restore. Peers now do, and fetch them back.
+- E6: a node drops none of its agents' claims before a peer has been offered them. That holds [only for a node that leads the drop](../design/expiry-by-cuts.md), and for claims since its start. The rest is now listed as a break.
+- E17: no node drops claims during a restore. That is no longer true: the restoring node spares only what the restore brought in the last grace or two, and peers drop that and fetch it back. The manual now says so, and the changelog has it as a break.
 
-The others are figures and details: the spellings of a host (S12) or a time (H3), timers and sizes of the mesh and the sweep (S13, S16, G2, G19 to G21, T5, T6, F6, F13, H13),
+**No longer stated.** These are figures and details: the spellings of a host (S12) or a time (H3), timers and sizes of the mesh and the sweep (S13, S16, G2, G19 to G21, T5, T6, F6, F13, H13),
 old limits that are gone (S22), that validity needs no clock (A3), the headers of a closed store and the wording of a reason (G4, G13), a lineage's limits (C26), and the finer rules of MCP's guard and of SARIF (K17, K28, K29, K31).
 Newer measurements replace S23, G24, G25, H28 and O37.
 
