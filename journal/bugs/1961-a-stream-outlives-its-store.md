@@ -8,4 +8,4 @@ The node then builds a new store and a new mesh, while the stream goes on asking
 
 **Fix.** A stream that is held back also asks whether its store has failed. Its reader then resumes on the new one.
 
-**Test.** `TestAStreamEndsWithItsStore` closes the store under a feed and a watch, ready and catching up. Without the fix, the feed that was held back never ended.
+**Test.** `TestAStreamEndsWithItsStore` closes the store under a feed and a watch, ready and catching up. Without the fix, neither ended if it was held back.
