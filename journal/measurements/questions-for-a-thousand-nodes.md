@@ -24,6 +24,8 @@ Each question gets a fresh lab and its own checked history.
 
 The policy is `--claims 60000 --at-least 40s --step 10s --grace 20s`. The split and the tenfold load keep 500,000.
 
+The first run was bound by CPU, so this question was added as a second began, on 64 machines: which misses remain with half a core for each node, as the earlier runs had, on the newest code?
+
 ## What had to change to get those figures
 
 | Problem | Option | Outcome |
