@@ -24,7 +24,8 @@ With 6 to 13 nodes for each build, it is good to about 3%.
 | `GOGC=300`, as a bound on what less garbage could gain | 0.97, for twice the memory | Dropped |
 
 Whole labs of 100 on an EPYC gave 46.0, 61.6 and 40.5 µs without, and 54.6, 37.3 and 43.0 with, in turn. That host was too unsteady to show a tenth.
-Its nodes also got no huge pages for the program, probably because of the file system that held it. They do on ext4.
+Its nodes also got no huge pages for the program, probably because of the file system that held it. They do on ext4 and tmpfs.
+[The last runs against 1a5a7f9](../measurements/the-limits-of-the-live-path.md) had them, and show no gain either. So the tenth is known only for the Xeon.
 
 Two earlier trials found no gain from huge pages for the heap. One was of a busy leaf, which agrees with the row for busy nodes. The other was when signatures were 45% of a node and waves three times as long. Neither tried the code.
 

@@ -1,6 +1,21 @@
 # The limits of the live path
 
-The aim was 0.8 of 1a5a7f9's CPU for a claim on 100 nodes, with half its delay and with packing. **It is missed, and this design cannot reach it.** This entry says why, for that aim and its neighbours.
+The aim was 0.8 of 1a5a7f9's CPU for a claim on 100 nodes, with half its delay and with packing. **It is missed, and we see no way for this design to reach it.** This entry says why, for that aim and its neighbours.
+
+## Where it ended
+
+In turn, on 32 EPYC vCPUs without AVX-512, with the stores and both programs on tmpfs. No run is left out, and no count was wrong.
+
+    echomem load --echomem PROGRAM --nodes 100 --text mix --reads 0 --preload 30000 --duration 20s
+
+| | 1a5a7f9 | d0ef7a72 | Aim |
+| --- | --- | --- | --- |
+| CPU a claim a node during the traffic, µs | 35.7, 29.0, 32.7 | 43.0, 47.4, 35.9 | 0.8 times |
+| Worst node's p99, ms | 195, 186, 190 | 90, 92, 86 | 90 |
+| Median to a 201, ms | 5.8, 5.7, 6.4 | 3.6, 3.9, 3.5 | 3.3 |
+| p99 to a 201, ms | 24, 22, 37 | 20, 36, 30 | |
+
+The pairs' CPU ratios are 1.20, 1.63 and 1.10, and the medians' 1.31. **So these runs do not show the tenth that huge pages gained on a Xeon.** Either the host's swings hide it, or the gain is smaller here. A mixed lab on this machine would tell, and was not run.
 
 ## The budget
 
@@ -44,6 +59,11 @@ These were weighed and not built. Each figure is an estimate from the profile, a
 | A signature's digits by transposing bits | 0.1 | The same |
 
 [Positions](../design/positions-in-place-of-keys.md), [raw system calls and fewer frames](what-the-mesh-costs.md) were built before, and gained 1 to 5% each.
+
+**A p99 of 90 ms** is met in two runs of three. A wave takes 59 of those, and shorter ones cost more CPU.
+
+**A 201 in 3.3 ms** is missed by 0.2 to 0.6. The load program sends 0.2 ms late, a publisher works for about 0.5, and a keeper gathers for up to 1, on a timer with 1 of slack. We did not trace the rest.
+Gathering less is the likely lever, but going from 4 ms to 1 [already cost](../design/the-pace-of-waves.md) the first root 30% more CPU.
 
 **A leaf at 0.7.** Its waves are full and its core is warm, so huge pages should give it the 3% that they gave other busy nodes. It was not timed again.
 [Its budget](a-leaf-with-a-large-store.md) stands: signatures, hashing and unpacking are 6.9 µs of the 13.7 allowed, and the index would have to halve with no step over 0.5 µs.
