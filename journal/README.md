@@ -249,6 +249,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Reviews and whole-lab checks
 
 - [A newcomer reads the short manual](measurements/a-newcomer-reads-the-short-manual.md)
+- [A thousand nodes on real machines](measurements/a-thousand-nodes.md)
 - [An outsider's record of failing labs](measurements/an-outsiders-record.md)
 - [Reading the design as a newcomer](measurements/design-review.md)
 - [Failures after the new store](measurements/failures-after-the-new-store.md)

@@ -183,11 +183,15 @@ func TestACopyBringsNoExpiredClaimBack(t *testing.T) {
 func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: 5})
+		var l *lab.Lab
 		var keeper int
 		var relay httpapi.Claim
 		eventually(t, "a keeper to get the claim alone", func() bool { // before its link is found dead
-			l.Heal()
+			if l != nil { // the last try may have reshaped its trees
+				l.Kill(l.All()...)
+				l.Heal()
+			}
+			l = lab.Up(t, lab.Plan{Nodes: 5})
 			awaitWhole(l)
 			var leaves []int
 			keeper, leaves = secondRootAndLeaves(t, l)
@@ -197,7 +201,7 @@ func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
 			home := leaves[0]
 			l.Cut("the keeper hears one node", func(from, to int) bool { return from == keeper || to == keeper && from != home })
 			var parent httpapi.Claim
-			agentOf(t, l, leaves[1], 0).try(http.MethodPost, "/v1/claims", dated(observation(time.Now().String()), 100*time.Hour), &parent) // two tries must not confirm each other
+			agentOf(t, l, leaves[1], 0).try(http.MethodPost, "/v1/claims", dated(observation("parent"), 100*time.Hour), &parent)
 			answers := func(node int, id string, code int) bool {
 				for end := time.Now().Add(2 * time.Second); id != "" && time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
 					if codeOf(t, l, node, id) == code {
