@@ -16,5 +16,7 @@ The logs of the slow disk show this, by seconds after it began:
 So slow nodes are left, and the harm is not a steady wait for the root's disk. Sound nodes fell thousands of claims behind, which the second tree should have prevented, and then seem to have searched as in a heal, which is dear ([2060](2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)).
 Why they fell behind is not known. The slow link was not looked into.
 
-It has no case, for the simulation does not show it. With 42 nodes, a root whose disk stops for 10 s just as the load goes from 1,333 to 5,332 claims a second costs the others a p99 of 107 to 145 ms and no refusal, even when storing the burst takes 85% of each node's time.
+Its case crowds 24 real nodes onto four cores. The one try of that was stopped after 100 s, before its verdict. On six cores the p99 was 303 ms with a slow disk, and 891 ms with a slow link.
+
+The simulation does not show it. With 42 nodes, a root whose disk stops for 10 s just as the load goes from 1,333 to 5,332 claims a second costs the others a p99 of 107 to 145 ms and no refusal, even when storing the burst takes 85% of each node's time.
 The simulation charges nothing for frames or dials.

@@ -39,6 +39,10 @@ Every full run is listed. Each took 5 to 6 minutes on six cores of a busy machin
 | 515cb18d | 160164 | 1960. Its records were deleted before all had been doctored. |
 | 515cb18d | 209762 | 1960. And as three clocks of five were stepped at once, two claims' right `default_at` was moved back by 30 and 60 s. |
 | 090fd1ab | 908435 | 1960 was gone. 1961: one node's feed and watch fell silent for good when it reopened a damaged store, and missed 9,790 claims. |
+| a8b3424b | 786293 | [1961](../bugs/1961-a-stream-outlives-its-store.md) was gone. 20 of 22 verdicts were kept. The other two had six alarms, all from one look at one node. |
+
+That look began 0.2 s into a `restore`, and seemed to show four links dropped before their subjects, and an open count raised. A look at another node, 0.7 s earlier, shows that all five families had gone whole.
+The restore had then brought back about 850 old claims, and a second later the families were whole again. The checker took a drop and half a restore for one drop. A model that wrote some of the product traced this, and left the checker as it was.
 
 A node corrects a default time by the median clock, so the checker now allows whole seconds of that where clocks are wrong. The API's manual now says so.
 
