@@ -800,3 +800,4 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Tests
 
 - [1920: The page showed a view under the next address](bugs/1920-a-view-under-the-next-address.md)
+- [1921. Planted bugs were missed by chance](bugs/1921-planted-bugs-missed-by-chance.md)

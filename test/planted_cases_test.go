@@ -5,9 +5,11 @@ package test
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
 )
 
 // A rareCase is a few claims that some planted bug needs, and that seconds of the random load can lack.
@@ -35,9 +37,11 @@ func (r *recorded) awaitHorizonAfter(at history.Time) {
 	}
 }
 
-func (c rareCase) observe() string {
-	return c.run.Publish(c.node, c.agent, httpapi.Request{Kind: httpapi.Observe, Subject: c.subject, Verdict: "exploitable", Body: "seen"})
+func (c rareCase) observation() httpapi.Request {
+	return httpapi.Request{Kind: httpapi.Observe, Subject: c.subject, Verdict: "exploitable", Body: "seen"}
 }
+
+func (c rareCase) observe() string { return c.run.Publish(c.node, c.agent, c.observation()) }
 
 func (c rareCase) cite(kind, parent string, drop ...string) string {
 	if parent == "" {
@@ -62,4 +66,28 @@ func (c rareCase) twoWitnesses() {
 func (c rareCase) resolved() {
 	c.twoWitnesses()
 	c.cite(httpapi.Resolve, c.observe())
+}
+
+func (c rareCase) witnessesAndARetractedKey() {
+	keyed := c.observation()
+	keyed.Run, keyed.Key = "import", "first"
+	c.run.Publish(c.node, c.agent, keyed)
+	keyed.Key = "second" // a retraction keeps its parent, so only the first stays for its key alone
+	c.cite(httpapi.Retract, c.run.Publish(c.node, c.agent, keyed))
+	c.twoWitnesses()
+}
+
+// stayLiveUntilFar has one witness repeat itself, and read between its claims, until the far horizon is a step past a time.
+func (c rareCase) stayLiveUntilFar(at history.Time) {
+	for began := time.Now(); c.run.lab.Status(c.node).FarHorizon <= at.Add(2*time.Second).String(); {
+		if time.Since(began) > lab.Patience {
+			c.run.t.Errorf("no far horizon has passed %s", c.subject)
+			return
+		}
+		c.witness()
+		for range 8 {
+			time.Sleep(200 * time.Millisecond)
+			c.run.ReadSubject(c.node, c.subject)
+		}
+	}
 }

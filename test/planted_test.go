@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,6 +102,22 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 		run := recordAt(t, lab.Up(t, plan), 500)
 		run.retain(withATotal)
 		time.Sleep(12 * time.Second)
+		return run
+	},
+	// Few of the load's findings get young claims while their old ones pass the far horizon.
+	"live-past-the-total": func(t *testing.T, plan lab.Plan) *recorded {
+		run := recordAt(t, lab.Up(t, plan), 500)
+		cases := []string{"first", "second", "third"}
+		for _, name := range cases {
+			run.play(name, rareCase.witnessesAndARetractedKey)
+		}
+		played := history.Now()
+		run.retain(withATotal)
+		var all sync.WaitGroup
+		for _, name := range cases {
+			all.Go(func() { run.play(name, func(c rareCase) { c.stayLiveUntilFar(played) }) })
+		}
+		all.Wait()
 		return run
 	},
 	"split-crash-and-wipe": splitCrashAndWipe,

@@ -41,6 +41,6 @@ Now every agent first plays the rare case, on a subject of its own. Violations i
 | `resolve-expires-before-its-finding` | 7 | 47 |
 | `pool-forgotten-at-restart` | 9 | 31 |
 
-The two bugs of a total are still thin: 0 and 4 on a starved machine, and only 1 and 8 with played cases, which were therefore left out.
+The two bugs of a total have a scenario of their own: see bug 1921.
 
 Topic: Tests
