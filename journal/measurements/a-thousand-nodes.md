@@ -54,6 +54,6 @@ What remains is the nodes' status every few seconds, their logs and the machines
 The roll was again a machine a second, so nodes restarted at half the first run's rate. `finalize` was put off by 32 s to match.
 
 So more cores ended the peak's lab-wide loss of readiness, but **bug 2060 remains with half a core**. A node that is catching up refuses reads, so the peak and the roll very likely missed their targets again.
-Throughout the peak, the worst machine's host withheld 54 to 72% of its CPU.
+In the peak, every node that logged catching up was on one machine: the one whose host withheld the most CPU. At ten times the peak they were on two, among the three from which most was withheld.
 
 Topic: Reviews and whole-lab checks
