@@ -26,3 +26,5 @@ Each is one run. The real ones were on a far busier machine than the run above, 
 | That, and small pulls go on along the trees | 1,228 | 7.2 s | 12.1 s |
 
 So the search causes most of the dials, but slowing it was not seen to make a lab ready sooner, and it was not kept. Sending small backlogs along the trees while no peer is ready has not been tried.
+
+[A second run](../measurements/a-thousand-nodes.md) gave each node half a core. Under a third of the nodes were ready for 28 s, and none for about 10 s.
