@@ -92,7 +92,7 @@ func wantHeld(a agent, of string, ids []string) {
 // drains reports whether `drain` succeeds on a node within a time.
 func drains(t *testing.T, l *lab.Lab, node int, within time.Duration) bool {
 	t.Helper()
-	cmd := l.Command(l.Nodes[node].As(0), "drain")
+	cmd := l.Command(l.Nodes[node].As(0), "drain", "--dir", l.NodeDir(node))
 	var said strings.Builder
 	cmd.Stderr = &said
 	must(t, cmd.Start())

@@ -46,7 +46,7 @@ func strand(t *testing.T) (l *lab.Lab, parent httpapi.Block, relay httpapi.Claim
 func TestADrainDoesNotHandOverWhatDamageStrandedAndTheLabLetExpire(t *testing.T) {
 	t.Parallel()
 	l, _, relay := strand(t)
-	drain := l.Command(l.Nodes[1].As(0), "drain", "--timeout", lab.Patience.String())
+	drain := l.Command(l.Nodes[1].As(0), "drain", "--dir", l.NodeDir(1), "--timeout", lab.Patience.String())
 	must(t, drain.Start())
 	l.Start(0)
 	must(t, drain.Wait())

@@ -196,7 +196,7 @@ func TestCommandsEscapeTextAndExitAsListed(t *testing.T) {
 	if out := run(0, a.Client, "findings"); !strings.Contains(out, "too high or too low") {
 		t.Errorf("no warning of a partial view in %q", out)
 	}
-	run(3, a.Client, "drain", "--timeout", "1s")
+	run(3, a.Client, "drain", "--dir", l.NodeDir(0), "--timeout", "1s")
 }
 
 // A scanner reports one finding under a new run each night. Months later, another agent imports an old report.

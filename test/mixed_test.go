@@ -57,7 +57,7 @@ func TestAMixedLabThatLostEveryDiskWaitsForItsRestore(t *testing.T) {
 			if l.Command(l.Nodes[0].As(0), "export", "-").Run() == nil {
 				t.Fatal("the empty lab was exported")
 			}
-			l.MustRun(l.Nodes[0].As(0), "restore", export)
+			l.MustRun(l.Nodes[0].As(0), "restore", export, "--dir", l.NodeDir(0))
 			for _, node := range l.All() {
 				same(t, "the first answer", agentOf(t, l, node, 0).awaitAnswer("/v1/claims/"+stored[0], nil).Code, http.StatusOK)
 			}

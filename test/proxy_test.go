@@ -85,7 +85,7 @@ func TestImportRestoreAndWatchWorkBehindAProxy(t *testing.T) {
 	l.Wipe(0)
 	l.Start(0)
 	l.Await("listening", listening, 0)
-	l.MustRun(proxied, "restore", export)
+	l.MustRun(proxied, "restore", export, "--dir", l.NodeDir(0))
 	l.Await("restored", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Claims == 300 }, 0)
 
 	agentOf(t, l, 0, 1).observeMany("paged", 1)

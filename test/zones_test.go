@@ -130,7 +130,7 @@ func TestALabTakesUpZonesAndKeepsToThem(t *testing.T) {
 	metrics := string(west.call(http.StatusOK, http.MethodGet, "/metrics", nil, nil).Body)
 	same(t, "the metrics", strings.Contains(metrics, `echomem_zone_info{zone="west"} 1`) && strings.Contains(metrics, "echomem_zones_required 1"), true)
 	wantRefusal(t, l, 0, "needs one", "enrol", "node", "more", "--peer", "127.1.9.9", "--agents", "more-a", authority)
-	wantRefusal(t, l, 2, "no node that stays is outside east", "drain")
+	wantRefusal(t, l, 2, "no node that stays is outside east", "drain", "--dir", l.NodeDir(2))
 
 	l.Stop(2)
 	must(t, os.WriteFile(settings, unplaced, 0o600))

@@ -32,7 +32,8 @@ func newDrainCommand() *cobra.Command {
 		Example: "  ECHOMEM_API=http://127.0.0.1:7400 echomem drain --dir /var/lib/echomem && systemctl stop echomem",
 		Args:    arguments(0, 0),
 	}
-	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token then serves in place of ECHOMEM_TOKEN")
+	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token proves that you are its operator")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long, with exit code 3 (default never)")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -51,11 +52,8 @@ func newDrainCommand() *cobra.Command {
 	return cmd
 }
 
-// nodeToDrain needs no agent if it has the node's folder, since a node that is going may have none left.
+// nodeToDrain needs no agent, since a node that is going may have none left.
 func nodeToDrain(dir string) (*client.Client, error) {
-	if dir == "" {
-		return client.FromEnv(client.RetryFor(patience))
-	}
 	api := strings.TrimSpace(os.Getenv("ECHOMEM_API"))
 	if api == "" {
 		return nil, errors.New("ECHOMEM_API must be the node's address, such as http://127.0.0.1:7400")

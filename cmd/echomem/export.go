@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -31,7 +30,7 @@ func newExportCommand() *cobra.Command {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}
-	asOperator := operatorFlag(cmd)
+	asOperator := operatorFlag(cmd, forWithheld)
 	finding := cmd.Flags().String("finding", "", "write only a proof of the finding with this id")
 	export := func(s *session, args []string) (err error) {
 		if cmd.Flags().Changed("finding") {
@@ -67,9 +66,11 @@ func notPlainFile(path string) error {
 	return errors.New(path + " is not a plain file; give - to write to standard output")
 }
 
+const forWithheld = "once any claim is withheld"
+
 // operatorFlag adds --dir to a command that copies every claim. The result does that work with the folder's token.
-func operatorFlag(cmd *cobra.Command) func(s *session, work func() error) error {
-	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token is needed once any claim is withheld")
+func operatorFlag(cmd *cobra.Command, needed string) func(s *session, work func() error) error {
+	dir := cmd.Flags().String("dir", "", "the node's folder, whose operator.token is needed "+needed)
 	return func(s *session, work func() error) error {
 		if *dir != "" {
 			if err := s.asOperator(*dir); err != nil {
@@ -77,7 +78,7 @@ func operatorFlag(cmd *cobra.Command) func(s *session, work func() error) error 
 			}
 		}
 		err := work()
-		if client.StatusCode(err) == http.StatusForbidden && *dir == "" {
+		if client.TypeOf(err) == client.ProblemNotOperator && *dir == "" {
 			return fmt.Errorf("%w\n--dir names the folder that holds the node's operator.token", err)
 		}
 		return err

@@ -21,7 +21,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Load a folder of backups, or an export (- for standard input), into a node under the\n" +
 			"same authority key. The node verifies every record and claim, and its peers then fetch\n" +
 			"them. Nothing is deleted, and restoring twice changes nothing. Once all of it is in, a\n" +
-			"lab that had lost every disk answers reads again.\n" +
+			"lab that had lost every disk answers reads again. That needs --dir.\n" +
 			"A folder gives the claims of all its snapshots, and the policy then drops what it does\n" +
 			"not keep. A damaged file is named, and the rest is restored.",
 		Example:           "  echomem restore /backups/lab\n  gunzip < lab.jsonl.gz | echomem restore -",
@@ -29,7 +29,8 @@ func newRestoreCommand() *cobra.Command {
 		ValidArgsFunction: completeFiles,
 	}
 	latest := cmd.Flags().Bool("latest", false, "restore only the folder's newest snapshot")
-	return withSession(cmd, func(s *session, args []string) error {
+	asOperator := operatorFlag(cmd, "if the node has lost claims")
+	restore := func(s *session, args []string) error {
 		if info, err := os.Stat(args[0]); args[0] != "-" && err == nil && info.IsDir() || *latest {
 			return openBackups(s, args[0], "claims restored").restore(*latest)
 		}
@@ -54,6 +55,9 @@ func newRestoreCommand() *cobra.Command {
 			return fmt.Errorf("the export is not wholly restored: %d refused, %d waiting for parents", r.Refused, r.Pending)
 		}
 		return err
+	}
+	return withSession(cmd, func(s *session, args []string) error {
+		return asOperator(s, func() error { return restore(s, args) })
 	})
 }
 

@@ -18,10 +18,10 @@ func (s *server) routeBlocks() {
 	}, s.exportBlocks)
 	handle(s, route{
 		id: "import-blocks", method: http.MethodPost, path: "/v1/blocks",
-		summary:   "Import JSON Lines of blocks in any order, with a line in reply to each",
-		publishes: true, slots: s.limits.transfers,
-		takes: contentOf[client.Block](s, linesType),
-		gives: map[int]content{http.StatusOK: contentOf[client.ImportResult](s, linesType)},
+		summary: "Import JSON Lines of blocks in any order, with a line in reply to each",
+		slots:   s.limits.transfers,
+		takes:   contentOf[client.Block](s, linesType),
+		gives:   map[int]content{http.StatusOK: contentOf[client.ImportResult](s, linesType)},
 	}, s.importBlocks)
 	s.routeBackups()
 	s.routeRestores()

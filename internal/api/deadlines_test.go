@@ -46,18 +46,18 @@ func (n *pipedNode) Close() error   { close(n.conns); return nil }
 func (n *pipedNode) Addr() net.Addr { return new(net.TCPAddr) }
 
 // ask sends a request as ann, with a body that is said to be length bytes long.
-func (n *pipedNode) ask(request string, length int, body string) *bufio.Reader {
+func (n *pipedNode) ask(request string, length int, body string, headerLines ...string) *bufio.Reader {
 	ours, theirs := net.Pipe()
 	n.t.Cleanup(func() { _ = ours.Close() })
 	n.conns <- theirs
-	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
-		request, n.keys["ann"].Token, length, body))
+	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s",
+		request, n.keys["ann"].Token, length, strings.Join(headerLines, ""), body))
 	_ = ours.SetReadDeadline(time.Now().Add(time.Hour))
 	return bufio.NewReader(ours)
 }
 
-func (n *pipedNode) call(request, body string) rawReply {
-	return replyOf(must(http.ReadResponse(n.ask(request, len(body), body), nil)))
+func (n *pipedNode) call(request, body string, headerLines ...string) rawReply {
+	return replyOf(must(http.ReadResponse(n.ask(request, len(body), body, headerLines...), nil)))
 }
 
 // events opens a stream, and returns a function that reads up to its next blank line.
@@ -148,13 +148,13 @@ func TestListsWaitTheirTurnAndOtherReadsDoNot(t *testing.T) {
 func TestADrainMayTakeLongerWithALargerPool(t *testing.T) {
 	withPipedNode(t, func(t *testing.T, n *pipedNode) {
 		n.mesh.drainTakes = heartbeat + time.Second
-		wantFields(t, n.call("POST /v1/drain", ""), 200, `{"drained":false}`)
+		wantFields(t, n.call("POST /v1/drain", "", "Operator-Token: operator\r\n"), 200, `{"drained":false}`)
 		orphans := toJSON(batchRequest{slices.Repeat([]client.Request{relay(absentID(1))}, client.MaxBatch)})
 		for range 48 {
 			time.Sleep(time.Second) // or the claims would be the same
 			equal(t, "a batch", n.call("POST /v1/claims/batch", orphans).status, 200)
 		}
-		reply := n.call("POST /v1/drain", "")
+		reply := n.call("POST /v1/drain", "", "Operator-Token: operator\r\n")
 		wantFields(t, reply, 200, `{"drained":true}`)
 		equal(t, "the reply's start", reply.text[:2], " {")
 	})

@@ -17,7 +17,7 @@ const perPending = 250 * time.Microsecond
 
 func (s *server) routeDrain() {
 	handle(s, route{
-		id: "drain", method: http.MethodPost, path: "/v1/drain", operator: true, slots: s.limits.reads,
+		id: "drain", method: http.MethodPost, path: "/v1/drain", slots: s.limits.reads,
 		summary: "Wait a while for all that this node holds to be flushed on other hosts",
 		gives:   map[int]content{http.StatusOK: jsonOf[client.Drained](s)},
 	}, s.drain)

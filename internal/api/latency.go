@@ -19,7 +19,7 @@ func newLatency(registry *prometheus.Registry) *prometheus.HistogramVec {
 // timer returns what records the length of one of a route's calls. A route has no series until it is called.
 // Streams and transfers last as long as their callers like, and are left out, as are the monitors' own calls.
 func (s *server) timer(r route) func(began time.Time) {
-	if r.public || r.slots == s.limits.streams || r.slots == s.limits.transfers {
+	if r.callers() == anyone || r.slots == s.limits.streams || r.slots == s.limits.transfers {
 		return func(time.Time) {}
 	}
 	series := sync.OnceValue(func() prometheus.Observer { return s.latency.WithLabelValues(r.id) })

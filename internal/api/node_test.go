@@ -128,7 +128,7 @@ func TestOpenAPIReferencesResolve(t *testing.T) {
 
 func TestDrainTakesAnAgentsTokenOrTheOperators(t *testing.T) {
 	n := newTestNode(t)
-	wantFields(t, n.post("/v1/drain", ""), 200, `{"drained":true,"holders":["n1","n2"],"reason":null}`)
+	wantFields(t, n.do(http.MethodPost, "/v1/drain", nil, operatorHeader, "operator"), 200, `{"drained":true,"holders":["n1","n2"],"reason":null}`)
 	n.mesh.alone.Store(true)
 	n.mesh.catchingUp.Store(true)
 	wantFields(t, n.do(http.MethodPost, "/v1/drain", nil, "Authorization", "", operatorHeader, "operator"), 200, `{"drained":false,"reason":"no peer answers"}`)

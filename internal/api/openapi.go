@@ -85,7 +85,7 @@ func (s *server) operation(r route) huma.Operation {
 	for status, body := range r.gives {
 		op.Responses[strconv.Itoa(status)] = &huma.Response{Description: http.StatusText(status), Content: body}
 	}
-	if !r.public {
+	if r.callers() != anyone {
 		op.Security = []map[string][]string{{tokenScheme: {}}}
 	}
 	if r.current {

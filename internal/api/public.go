@@ -16,7 +16,7 @@ import (
 // routePublic registers the calls that need no token. None shows any claim's content.
 func (s *server) routePublic() {
 	public := func(id, path, summary string, gives content, handler func(*call) error) {
-		r := route{id: id, method: http.MethodGet, path: path, summary: summary, public: true, gives: map[int]content{http.StatusOK: gives}}
+		r := route{id: id, method: http.MethodGet, path: path, summary: summary, gives: map[int]content{http.StatusOK: gives}}
 		handle(s, r, func(c *call, _ *struct{}) error { return handler(c) })
 	}
 

@@ -23,11 +23,11 @@ const mostWindows = 6
 func (s *server) routeRestores() {
 	handle(s, route{
 		id: "held-keys", method: http.MethodPost, path: "/v1/restore/held", summary: "Tell which of some claims need no restoring",
-		publishes: true, slots: s.limits.transfers, takes: binaryContent(), gives: map[int]content{http.StatusOK: binaryContent()},
+		slots: s.limits.transfers, takes: binaryContent(), gives: map[int]content{http.StatusOK: binaryContent()},
 	}, s.heldKeys)
 	handle(s, route{
 		id: "restore-frames", method: http.MethodPost, path: "/v1/restore/frames", summary: "Import packed claims, parents first",
-		publishes: true, slots: s.limits.transfers, takes: binaryContent(), gives: map[int]content{http.StatusOK: jsonOf[client.FramesRestored](s)},
+		slots: s.limits.transfers, takes: binaryContent(), gives: map[int]content{http.StatusOK: jsonOf[client.FramesRestored](s)},
 	}, s.restoreFrames)
 }
 

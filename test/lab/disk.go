@@ -23,7 +23,7 @@ func (l *Lab) Wipe(node int) {
 func (l *Lab) Drain(node int) {
 	l.t.Helper()
 	start := history.Now()
-	l.MustRun(l.Nodes[node].As(0), "drain", "--timeout", Patience.String())
+	l.MustRun(l.Nodes[node].As(0), "drain", "--dir", l.NodeDir(node), "--timeout", Patience.String())
 	l.record(history.Event{Op: history.Drained, Node: l.Nodes[node].Name}, start)
 }
 

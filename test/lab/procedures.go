@@ -83,7 +83,7 @@ func wipeAndRestore(l *Lab, rng *rand.Rand) {
 	Linger(rng, 6*time.Second)
 	l.loseDisk([]int{node}, l.Wipe)
 	l.Await("listening", Listening, node)
-	l.MustRun(l.Nodes[node].As(0), "restore", export)
+	l.MustRun(l.Nodes[node].As(0), "restore", export, "--dir", l.NodeDir(node))
 	l.note("restore into", []int{node})
 }
 

@@ -159,9 +159,8 @@ class Faults:
 
     async def restore(self) -> None:
         """Restores into the running lab, which brings back all that has expired."""
-        await self.lab.command(
-            self.rng.choice(self.lab.permanent), "restore", str(self.lab.folder / "backup")
-        )
+        node = self.rng.choice(self.lab.permanent)
+        await self.lab.command(node, "restore", str(self.lab.folder / "backup"), f"--dir={node.dir}")
 
     async def lose_index(self) -> None:
         node = self.rng.choice(self.lab.nodes)

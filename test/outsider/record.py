@@ -62,10 +62,10 @@ async def lose_all_and_restore(lab: Recorder, faults: Faults, policy: bool) -> N
     for each in lab.nodes:
         lab.log("empty read", **await call(each, "/v1/findings"))
     await lab.command(node, "backup", backup, "--stale", kill_after=3)
-    await lab.command(node, "restore", backup, kill_after=faults.rng.uniform(0.1, 0.5))
+    await lab.command(node, "restore", backup, f"--dir={node.dir}", kill_after=faults.rng.uniform(0.1, 0.5))
     async with faults.down([node]):
         pass
-    await lab.command(node, "restore", backup, "--json")
+    await lab.command(node, "restore", backup, f"--dir={node.dir}", "--json")
     for _ in range(20 if policy else 0):  # what had expired must go again
         with contextlib.suppress(Refused):
             await lab.look(faults.rng.choice(lab.nodes), "restored")
