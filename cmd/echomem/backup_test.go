@@ -20,6 +20,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/tools/backup"
 	"tallowreach.example/echomem/internal/tools/load/corpus"
 )
@@ -63,7 +64,9 @@ func newBackedUp(t *testing.T) *backedUp {
 		onward.ServeHTTP(countingWriter{w, &b.traffic}, r)
 	}))
 	t.Cleanup(proxy.Close)
-	b.node = client.New(proxy.URL, b.lab.Nodes[0].Agents[0].Token, client.RetryFor(scriptWait))
+	operator, err := node.ReadOperatorToken(filepath.Join(b.lab.Dir, "nodes", b.lab.Nodes[0].Name))
+	must(t, err)
+	b.node = client.New(proxy.URL, b.lab.Nodes[0].Agents[0].Token, client.RetryFor(scriptWait), client.Operator(operator))
 	return b
 }
 
@@ -103,13 +106,15 @@ func year(y int) time.Time { return time.Date(y, 1, 1, 0, 0, 0, 0, time.UTC) }
 
 func noProgress(int64, int64) {}
 
+var plainRun, repairRun = backup.AddOptions{Progress: noProgress}, backup.AddOptions{Repair: true, Progress: noProgress}
+
 func (b *backedUp) sound() *backup.Folder {
 	return backup.NewFolder(b.dir, func(file string, cause error) { b.Errorf("%s: %v", file, cause) })
 }
 
 func (b *backedUp) add() backup.Added {
 	b.traffic.Store(0)
-	added, err := b.sound().Add(b.Context(), b.node, false, noProgress)
+	added, err := b.sound().Add(b.Context(), b.node, plainRun)
 	must(b.T, err)
 	return added
 }
@@ -264,14 +269,14 @@ func TestForgettingKeepsTheLastSoundSnapshot(t *testing.T) {
 		t.Errorf("with its newest snapshot damaged it forgot %+v", gone)
 	}
 	b.wipeAndStartWith("--assume-ready")
-	if added, err := folder.Add(t.Context(), b.node, true, noProgress); err == nil {
+	if added, err := folder.Add(t.Context(), b.node, repairRun); err == nil {
 		t.Errorf("a node that lacks the damaged claims repaired them: %+v", added)
 	}
 	_, _ = folder.Forget(t.Context(), time.Now())
 	if r := b.restore(folder, false); !r.Whole || b.status().Claims < 2 {
 		t.Errorf("it restored %+v", r)
 	}
-	if _, err := folder.Add(t.Context(), b.node, true, noProgress); err != nil {
+	if _, err := folder.Add(t.Context(), b.node, repairRun); err != nil {
 		t.Errorf("a repair after the restore: %v", err)
 	}
 }
@@ -288,7 +293,7 @@ func TestForgettingKeepsWhatStandsInForADamagedOldSnapshot(t *testing.T) {
 	then := time.Now()
 	folder := b.damage(func(path string) bool { return strings.Contains(path, "/packs/") && earlier[path].IsZero() })
 	b.observe(1, time.Now()) // or the repair would write the same pack again
-	if _, err := folder.Add(t.Context(), b.node, true, noProgress); err != nil {
+	if _, err := folder.Add(t.Context(), b.node, repairRun); err != nil {
 		t.Fatal(err)
 	}
 	if gone, err := folder.Forget(t.Context(), then); err != nil || gone.Snapshots != 1 || gone.Kept != 3 {
@@ -377,7 +382,7 @@ func TestARepairFetchesWhatACheckFindsDamaged(t *testing.T) {
 	if checked, err := folder.Check(t.Context(), noProgress); err != nil || checked.Damaged == 0 {
 		t.Fatalf("%+v: %v", checked, err)
 	}
-	if added, err := folder.Add(t.Context(), b.node, true, noProgress); err != nil || added.New == 0 || added.Claims != 5001 {
+	if added, err := folder.Add(t.Context(), b.node, repairRun); err != nil || added.New == 0 || added.Claims != 5001 {
 		t.Fatalf("%+v: %v", added, err)
 	}
 	b.expectWholeRestore(b.sound(), true)
@@ -401,7 +406,7 @@ func TestRunsThatOverlapOrStopLeaveASoundBackup(t *testing.T) {
 				var err error
 				var added backup.Added
 				if role > 0 {
-					added, err = b.sound().Add(short, b.node, false, noProgress)
+					added, err = b.sound().Add(short, b.node, plainRun)
 				} else if _, err = b.sound().Forget(short, time.Now()); err == nil {
 					_, err = b.sound().Check(short, noProgress)
 				}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -47,11 +48,11 @@ func TestADamagedListOfKeysCostsNoClaim(t *testing.T) {
 			folder := b.spoil("packs", nil, func(content []byte) { content[offset] ^= 1 })
 			b.loseAllUnawares()
 			b.observe(30, year(2022))
-			added, err := folder.Add(t.Context(), b.node, false, noProgress)
+			added, err := folder.Add(t.Context(), b.node, plainRun)
 			if err != nil || added.Lacking != 20 {
 				t.Errorf("it added %+v: %v", added, err)
 			}
-			_, _ = folder.Add(t.Context(), b.node, true, noProgress)
+			_, _ = folder.Add(t.Context(), b.node, repairRun)
 			_, _ = folder.Forget(t.Context(), time.Now())
 			r := b.restore(folder, false)
 			if !r.Whole || b.status().Claims != 50 {
@@ -69,7 +70,7 @@ func TestARunFailsIfTheNodeLacksWhatItCannotRead(t *testing.T) {
 			b.add()
 			folder := b.spoil(kind, nil, zero)
 			b.loseAllUnawares()
-			added, err := folder.Add(t.Context(), b.node, true, noProgress)
+			added, err := folder.Add(t.Context(), b.node, repairRun)
 			if err == nil || !strings.Contains(err.Error(), "may lack") {
 				t.Errorf("it added %+v: %v", added, err)
 			}
@@ -88,7 +89,10 @@ func TestForgettingKeepsTheLastCopyOfAClaimThatCannotHaveExpired(t *testing.T) {
 	folder := b.spoil("packs", earlier, zero)
 	b.loseAllUnawares()
 	b.observe(1, time.Now()) // so that the number of claims shows nothing
-	_, err := folder.Add(t.Context(), b.node, true, noProgress)
+	if added, err := folder.Add(t.Context(), b.node, repairRun); !errors.Is(err, backup.ErrUnaccounted) {
+		t.Fatalf("a new claim hid the loss: %+v, %v", added, err)
+	}
+	_, err := folder.Add(t.Context(), b.node, backup.AddOptions{Repair: true, AssumeExpired: true, Progress: noProgress})
 	must(t, err)
 	gone, err := folder.Forget(t.Context(), time.Now())
 	if err != nil || gone.Kept != 2 {

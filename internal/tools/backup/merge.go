@@ -73,12 +73,12 @@ func (f *Folder) load(s *source) bool {
 }
 
 // merge hands over the claims of some uses in order of key, and so parents first, many at a time. The uses' slices
-// rise. The entries of a claim that lies in several sections come together. It returns how many sections it could not open.
+// rise. The entries of a claim that lies in several sections come together. It returns how many needed sections it could not open.
 func (f *Folder) merge(uses []*use, each func([]entry) error) (unopened int, err error) {
 	var open []entry
 	for i, u := range uses {
 		s := &source{order: i}
-		if s.openSection, err = f.openSection(u.file, u.offset); err != nil {
+		if s.openSection, err = f.openSection(u.file, u.offset); err != nil && !u.superseded {
 			unopened++
 		}
 		inSlice := within(u.slice)

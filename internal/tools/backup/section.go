@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"os"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -29,6 +30,8 @@ type section struct {
 	Gone bitmap `cbor:"4,keyasint,omitempty"`
 	// Retractions are the keys of those for which a spare was made.
 	Retractions []byte `cbor:"5,keyasint,omitempty"`
+	// From is at most the lowest clock of its claims.
+	From uint64 `cbor:"90,keyasint,omitempty"`
 }
 
 func (s *section) file() string {
@@ -77,6 +80,9 @@ func (w *packWriter) add(keys []parcel.Key, frames []byte) (section, error) {
 		w.name = new(hash)
 	}
 	s := section{Pack: w.name, Offset: uint32(len(w.content))}
+	if len(keys) > 0 {
+		s.From = slices.MinFunc(keys, parcel.Key.Compare).Clock()
+	}
 	for _, chunk := range [][]byte{parcel.AppendKeys(nil, keys), frames} {
 		w.content = binary.LittleEndian.AppendUint32(w.content, uint32(len(chunk)))
 		w.content = append(binary.LittleEndian.AppendUint64(w.content, xxhash.Sum64(chunk)), chunk...)
@@ -99,15 +105,12 @@ func (w *packWriter) flush() error {
 
 // readChunk returns a chunk of a pack, and the offset of the next.
 func (f *Folder) readChunk(file string, offset int64) (chunk []byte, next int64, err error) {
-	in, err := os.Open(f.path(file))
+	in, end, err := openPlain(f.path(file), os.O_RDONLY)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer func() { _ = in.Close() }()
-	info, err := in.Stat()
-	if err != nil {
-		return nil, 0, err
-	} else if offset+chunkHeader > info.Size() {
+	if offset+chunkHeader > end {
 		return nil, 0, parcel.ErrMalformed
 	}
 	var header [chunkHeader]byte
@@ -115,16 +118,12 @@ func (f *Folder) readChunk(file string, offset int64) (chunk []byte, next int64,
 		return nil, 0, err
 	}
 	size := int64(binary.LittleEndian.Uint32(header[:]))
-	if next = offset + chunkHeader + size; next > info.Size() {
+	if next = offset + chunkHeader + size; next > end {
 		return nil, 0, parcel.ErrMalformed
 	}
-	chunk = make([]byte, size)
-	if _, err := in.ReadAt(chunk, offset+chunkHeader); err != nil {
-		return nil, 0, err
-	} else if xxhash.Sum64(chunk) != binary.LittleEndian.Uint64(header[4:]) {
-		return nil, next, errChanged
-	}
-	return chunk, next, nil
+	sum := xxhash.New()
+	chunk, err = readSound(in, offset+chunkHeader, size, sum, func() bool { return sum.Sum64() == binary.LittleEndian.Uint64(header[4:]) })
+	return chunk, next, err
 }
 
 // An openSection is one whose keys have been read.
@@ -149,8 +148,7 @@ func (f *Folder) openSection(file string, offset int64) (s openSection, err erro
 // openByFrames works a section's keys out from its claims, or else returns the damage. The size of the list may be what is damaged,
 // so it takes the next chunk that is sound, if the keys of that would just fill the gap.
 func (f *Folder) openByFrames(file string, offset int64, damage error) (openSection, error) {
-	content, _ := os.ReadFile(f.path(file)) // whatever it has read is of use
-	s := openSection{file: file, framesAt: nextSoundChunk(content, offset+chunkHeader)}
+	s := openSection{file: file, framesAt: offset + nextSoundChunk(f.readFrom(file, offset), chunkHeader)}
 	frames, _, err := f.readChunk(file, s.framesAt)
 	if err != nil {
 		return openSection{}, damage
@@ -163,7 +161,7 @@ func (f *Folder) openByFrames(file string, offset int64, damage error) (openSect
 	return s, nil
 }
 
-// nextSoundChunk returns the offset of the first within a list's length of another offset, or else the pack's end.
+// nextSoundChunk returns the offset of the first within a list's length of another offset, or else the content's end.
 func nextSoundChunk(content []byte, from int64) int64 {
 	end := int64(len(content))
 	for at := from; at <= min(from+parcel.MaxKeysBytes, end-chunkHeader); at++ {

@@ -15,6 +15,8 @@ type survey struct {
 	folder *Folder
 	// files are those that the snapshots name.
 	files map[string]bool
+	// needed has the packs that the newest snapshot names, or that may have a claim which it lacks.
+	needed map[string]bool
 	// uses are the sections of their claims, and spares those of their retractions.
 	uses, spares []*use
 	byPlace      map[place]*use
@@ -36,6 +38,8 @@ type place struct {
 type use struct {
 	place
 	gone bitmap
+	// superseded is set if the newest snapshot has all of those claims elsewhere.
+	superseded bool
 }
 
 func sortBySlice(uses []*use) {
@@ -44,9 +48,9 @@ func sortBySlice(uses []*use) {
 
 // survey goes through some snapshots, which rise.
 func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
-	s := &survey{folder: f, files: map[string]bool{}, byPlace: map[place]*use{}}
-	spares := map[place]bool{}
-	for _, file := range slices.Backward(files) {
+	s := &survey{folder: f, files: map[string]bool{}, needed: map[string]bool{}, byPlace: map[place]*use{}}
+	w := walker{survey: s, spared: map[place]bool{}}
+	for i, file := range slices.Backward(files) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
@@ -59,7 +63,11 @@ func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 		if !one.Packing.IsZero() {
 			s.files[dictionaryFile(one.Packing)] = true
 		}
-		s.walk("", &one.Root, spares)
+		if w.isNewest = i == len(files)-1; w.isNewest {
+			w.newest = one
+		}
+		w.continued = w.newest.Since != 0 && w.newest.Since <= numberOf(file) && numberOf(file) < lastNumber(files)
+		w.walk("", &one.Root)
 	}
 	sortBySlice(s.uses)
 	slices.SortFunc(s.retractions, parcel.Key.Compare)
@@ -67,20 +75,31 @@ func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 	return s, nil
 }
 
-func (s *survey) walk(slice parcel.Slice, p *part, spares map[place]bool) {
+// A walker adds one snapshot after another to a survey, the newest first.
+type walker struct {
+	*survey
+	spared map[place]bool
+	newest snapshot
+	// continued is set if the one in hand is among those that the newest's Since speaks of.
+	isNewest, continued bool
+}
+
+func (s *walker) walk(slice parcel.Slice, p *part) {
 	for _, section := range p.Sections {
 		at := s.need(slice, &section)
 		if known := s.byPlace[at]; known != nil {
 			known.gone = known.gone.and(section.Gone)
 		} else {
-			s.byPlace[at] = &use{at, section.Gone}
-			s.uses = append(s.uses, s.byPlace[at])
+			first, _ := slice.Bounds()
+			u := &use{at, section.Gone, s.continued && max(first.Clock(), section.From) >= s.newest.Horizon}
+			s.byPlace[at], s.uses, s.needed[at.file] = u, append(s.uses, u), s.needed[at.file] || !u.superseded
 		}
 	}
 	for _, section := range p.Spares {
-		if at := s.need("", &section); !spares[at] {
+		if at := s.need("", &section); !s.spared[at] {
+			s.needed[at.file] = s.needed[at.file] || s.isNewest
 			keys, _ := parcel.ParseKeys(section.Retractions) // they only serve to name what is missing
-			spares[at], s.spares, s.retractions = true, append(s.spares, &use{place: at}), append(s.retractions, keys...)
+			s.spared[at], s.spares, s.retractions = true, append(s.spares, &use{place: at}), append(s.retractions, keys...)
 		}
 	}
 	if !p.isSplit() || p.File != nil && s.files[p.File.file(trees)] {
@@ -91,7 +110,7 @@ func (s *survey) walk(slice parcel.Slice, p *part, spares map[place]bool) {
 	parts, err := s.folder.partsOf(slice, p)
 	s.blind = s.blind || err != nil
 	for i := range parts {
-		s.walk(slice.Part(i), &parts[i], spares)
+		s.walk(slice.Part(i), &parts[i])
 	}
 }
 

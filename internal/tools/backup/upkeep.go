@@ -59,6 +59,8 @@ type Checked struct {
 	Files     int64 `json:"files"`
 	Bytes     int64 `json:"bytes"`
 	Damaged   int   `json:"damaged"`
+	// Replaced counts the other damaged files, whose claims the newest snapshot has elsewhere.
+	Replaced int `json:"replaced,omitzero"`
 }
 
 var errNoSnapshot = errors.New("it has no snapshot, so no run has finished")
@@ -87,12 +89,19 @@ func (f *Folder) Check(ctx context.Context, progress Progress) (checked Checked,
 			return errNoSnapshot
 		}
 		checked.Snapshots = len(files)
-		return s.eachFile(ctx, func(file string) error {
+		err = s.eachFile(ctx, func(file string) error {
 			check(file, len(s.files))
 			return nil
 		})
+		for file := range f.damaged {
+			if isKind(file, packs) && !s.needed[file] && !s.blind {
+				checked.Replaced++
+			} else {
+				checked.Damaged++
+			}
+		}
+		return err
 	})
-	checked.Damaged = len(f.damaged)
 	return checked, err
 }
 

@@ -1,0 +1,42 @@
+package mesh
+
+import (
+	"context"
+	"time"
+
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/bookmarks"
+	"tallowreach.example/echomem/internal/pause"
+)
+
+func bookmarksOf(s Store) bookmarks.Config {
+	return bookmarks.Config{
+		Held: s.Manifest().Record().Bookmarks,
+		Save: func(held []manifest.Bookmark) error {
+			return s.Remember(func(r *manifest.Record) { r.Bookmarks = held })
+		},
+	}
+}
+
+// Bookmarks returns this node's, as in package bookmarks. Call it before reading the store.
+func (m *Mesh) Bookmarks() (held []manifest.Bookmark) {
+	m.input(func(now time.Duration) { held = m.machine.Bookmarks(now).Held() })
+	return held
+}
+
+// PlaceBookmark returns one for all that this node holds, once it would outlast this node's disk or ctx has ended.
+// It is zero if the mesh has stopped.
+func (m *Mesh) PlaceBookmark(ctx context.Context) (b manifest.Bookmark) {
+	m.input(func(now time.Duration) { b = m.machine.Bookmarks(now).Place() })
+	m.await(ctx, m.machine.BookmarkKept)
+	return b
+}
+
+// await returns once the machine is in some state, or ctx or the mesh has ended. It is for calls that are rare.
+func (m *Mesh) await(ctx context.Context, reached func() bool) {
+	for done := false; !done && m.ctx.Err() == nil && pause.For(ctx, 5*time.Millisecond) == nil; {
+		m.mu.Lock()
+		done = reached()
+		m.mu.Unlock()
+	}
+}

@@ -1,0 +1,114 @@
+// Package bookmarks lets a backup tell a claim that has expired from one that the lab has lost. No horizon can, since a policy keeps
+// many claims from before it.
+//
+// A run of a backup ends by placing a bookmark on its node. Bookmarks travel as claims do: a node takes a peer's only once it
+// holds all that the peer did, saves them behind a flush, and loses them if its disk loses anything. So if a node has a run's
+// bookmark, a claim of that run which it lacks has expired.
+package bookmarks
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/links"
+)
+
+const (
+	// A node keeps the latest bookmark of each of the mostHeld newest series, and tells the mostTold newest.
+	mostHeld, mostTold = 64, 8
+	// saveGap separates two saves, unless a caller waits for the second.
+	saveGap = time.Second
+	// A peer's bookmark that is dated further ahead than mostAhead is left for later, or it would outlast all others.
+	mostAhead = time.Hour
+)
+
+// Config is what a Table is made from.
+type Config struct {
+	// Held is what the disk has. Save flushes the store, and then replaces that.
+	Held []manifest.Bookmark
+	Save func([]manifest.Bookmark) error
+}
+
+// Table is one node's bookmarks.
+type Table struct {
+	links    *links.Table
+	now      func() time.Time
+	announce func()
+	save     func([]manifest.Bookmark) error
+
+	// held has the newest first. It is shared, and so is replaced and never changed.
+	held, saved []manifest.Bookmark
+	saving      bool
+	saveAt      time.Duration
+	// own is the last that was placed here, when the log had head. It is shared once a peer has told it.
+	own    manifest.Bookmark
+	head   uint64
+	shared bool
+}
+
+// New returns a Table that dates its own by the lab's time, and calls announce when its heartbeats would say something new.
+func New(t *links.Table, c Config, now func() time.Time, announce func()) *Table {
+	return &Table{links: t, now: now, announce: announce, save: c.Save, held: c.Held, saved: c.Held}
+}
+
+// Held returns all that this node has.
+func (t *Table) Held() []manifest.Bookmark { return t.held }
+
+// Tell returns those for a heartbeat.
+func (t *Table) Tell() []manifest.Bookmark { return t.held[:min(len(t.held), mostTold)] }
+
+// Place returns a bookmark for all that this node holds.
+func (t *Table) Place() manifest.Bookmark {
+	if t.own.Series == 0 {
+		t.own.Series = t.links.Rand.Uint64() | 1
+	}
+	if head := t.links.Store.Head(); head != t.head || clockOf(t.now().Add(-saveGap)) >= t.own.At {
+		t.own.At, t.head, t.shared, t.saveAt = max(t.own.At+1, clockOf(t.now())), head, false, 0
+		t.take(t.own)
+	}
+	return t.own
+}
+
+// Kept reports whether this node's disk has the last bookmark that was placed here, and whether a peer has it.
+func (t *Table) Kept() (saved, shared bool) { return has(t.saved, t.own), t.shared }
+
+// Synced takes those that a peer has told, once this node holds all that the peer then did.
+func (t *Table) Synced(told []manifest.Bookmark) {
+	for _, b := range told[:min(len(told), mostTold)] {
+		if !has(t.held, b) && b.At <= clockOf(t.now().Add(mostAhead)) {
+			t.take(b)
+		}
+	}
+	t.shared = t.shared || has(told, t.own)
+}
+
+func (t *Table) take(b manifest.Bookmark) {
+	held := append(slices.DeleteFunc(slices.Clone(t.held), func(other manifest.Bookmark) bool { return other.Series == b.Series }), b)
+	slices.SortStableFunc(held, func(a, b manifest.Bookmark) int { return cmp.Compare(b.At, a.At) })
+	if t.held = held[:min(len(held), mostHeld)]; has(t.Tell(), b) {
+		t.announce()
+	}
+}
+
+// Advance starts a save, if one is due.
+func (t *Table) Advance() {
+	if t.saving || slices.Equal(t.held, t.saved) || !t.links.Due(t.saveAt) {
+		return
+	}
+	held := t.held
+	var err error
+	t.saving, t.saveAt = true, t.links.Now()+saveGap
+	t.links.Work(func() { err = t.save(held) }, func() {
+		if t.saving = false; err == nil {
+			t.saved = held
+		}
+	})
+}
+
+func has(some []manifest.Bookmark, b manifest.Bookmark) bool {
+	return slices.ContainsFunc(some, func(other manifest.Bookmark) bool { return other.Series == b.Series && other.At >= b.At })
+}
+
+func clockOf(at time.Time) uint64 { return uint64(max(0, at.UnixMicro())) }

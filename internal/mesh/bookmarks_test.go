@@ -1,0 +1,49 @@
+package mesh
+
+import (
+	"slices"
+	"testing"
+
+	"tallowreach.example/echomem/internal/manifest"
+)
+
+func (n *node) hasBookmark(b manifest.Bookmark) bool { return slices.Contains(n.mesh.Bookmarks(), b) }
+
+func TestABookmarkOutlastsEveryDiskAndComesOnlyWithItsClaims(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 3)
+	l.start(l.nodes...)
+	l.nodes[0].add(2000, 10)
+	placed := l.nodes[0].mesh.PlaceBookmark(t.Context())
+	for _, n := range l.nodes {
+		n.stop()
+		n.start(false)
+		l.eventually("handed on", func() bool { return n.hasBookmark(placed) })
+		if held := n.store.Stats().Claims; held != 2000 {
+			t.Fatalf("it has the bookmark, with %d claims", held)
+		}
+		l.eventually("ready", func() bool { return n.mesh.Status().Ready })
+	}
+}
+
+func TestANodeThatWasAwayGetsNoBookmarkOfWhatItMissed(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 3)
+	l.start(l.nodes...)
+	home, other, away := l.nodes[0], l.nodes[1], l.nodes[2]
+	earlier := home.mesh.PlaceBookmark(t.Context())
+	l.eventually("saved", func() bool { return len(away.store.Manifest().Record().Bookmarks) > 0 })
+	away.stop()
+	home.publish(1, 10)
+	placed := home.mesh.PlaceBookmark(t.Context())
+	home.stop()
+	other.stop()
+	away.restart(true)
+	other.start(true)
+	l.eventually("refilled", func() bool { return other.hasBookmark(earlier) })
+	if away.hasBookmark(placed) || other.hasBookmark(placed) {
+		t.Fatal("a node has the bookmark without its claim")
+	}
+	home.restart(false)
+	l.eventually("brought back", func() bool { return away.hasBookmark(placed) })
+}

@@ -1,0 +1,147 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/pause"
+)
+
+const (
+	// A run goes on from the new snapshot if another has ended first. In the last of mostTries the others wait for it.
+	mostTries = 3
+	// It compares again, up to mostPasses in all, if claims expired meanwhile or the node may be a moment behind the last run's.
+	// The rests before those double from firstRest.
+	mostPasses, firstRest = 5, 200 * time.Millisecond
+)
+
+// AddOptions qualify Folder.Add.
+type AddOptions struct {
+	// Repair first reads all of the last snapshot, and fetches again whatever is damaged.
+	Repair bool
+	// AssumeExpired is the operator's word that the lab has lost none of the last snapshot's claims from before its horizon.
+	AssumeExpired bool
+	Progress      Progress
+}
+
+// Added describes a finished run.
+type Added struct {
+	Snapshot
+	// New is how many claims it fetched, and Bytes how much it wrote.
+	New   int64 `json:"new"`
+	Bytes int64 `json:"bytes"`
+	// Lost is set if the node lacks claims of the last run that are not known to have expired.
+	Lost bool `json:"lost"`
+	// MayHaveExpired is set if all of those are from before its horizon.
+	MayHaveExpired bool `json:"may_have_expired,omitzero"`
+	// Outdated is set if the node's release places no bookmarks.
+	Outdated bool `json:"-"`
+}
+
+// Add makes a snapshot of a node, and fetches only what the last one lacks.
+func (f *Folder) Add(ctx context.Context, node *client.Client, o AddOptions) (added Added, err error) {
+	var damaged sync.Map
+	for try := 1; try <= mostTries; try++ {
+		r := &run{AddOptions: o, asked: node, workers: semaphore.NewWeighted(mostWorkers), damaged: &damaged}
+		r.folder, r.node = f, node.With(client.RetryFor(client.DefaultRetryFor))
+		if added, err = r.add(ctx, try == mostTries); !errors.Is(err, errOvertaken) {
+			break
+		}
+	}
+	return added, err
+}
+
+func (r *run) add(ctx context.Context, alone bool) (Added, error) {
+	f := r.folder
+	start, err := r.asked.StartBackup(ctx)
+	if err != nil {
+		return Added{}, err
+	}
+	if err := f.claimFor(start.Lab); err != nil {
+		return Added{}, err
+	}
+	unlock, err := f.lock(ctx, alone)
+	if err != nil {
+		return Added{}, err
+	}
+	defer unlock()
+	earlier, err := f.list(snapshots)
+	if err != nil {
+		return Added{}, err
+	}
+	s := f.base(earlier)
+	if s.Lab != "" && s.Lab != start.Lab {
+		return Added{}, errOtherLab
+	}
+	s.Version, s.Lab = snapshotVersion, start.Lab
+	r.packing, _ = f.dictionary(s.Packing, nil) // another will do
+	if err = r.settle(ctx, &s); err == nil && r.Repair {
+		err = f.mendCopies(ctx)
+	}
+	if err != nil {
+		return Added{}, err
+	}
+	file, err := f.commit(&s, earlier)
+	if err != nil {
+		return Added{}, err
+	}
+	lost := s.Root.Lacking > 0
+	return Added{
+		Snapshot: describe(file, &s), New: r.fetched, Bytes: f.written,
+		Lost: lost, MayHaveExpired: lost && !r.lacksYoung.Load(), Outdated: r.outdated,
+	}, nil
+}
+
+// settle brings a snapshot up to date. One that a drop had cut across could have a bug's witnesses without its resolve.
+func (r *run) settle(ctx context.Context, s *snapshot) error {
+	last := *s
+	for pass := 1; ; pass++ {
+		dropped, err := r.pass(ctx, s)
+		lags := s.Root.Lacking > last.Root.Lacking && s.Node != last.Node && !r.behind
+		if err != nil || pass == mostPasses || !dropped && !lags {
+			return err
+		} else if lags && pause.For(ctx, firstRest<<(pass-1)) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// pass gives a snapshot the claims and records that the node holds now. It reports whether any claims expired meanwhile.
+func (r *run) pass(ctx context.Context, s *snapshot) (dropped bool, err error) {
+	status, err := r.asked.Status(ctx)
+	if err != nil {
+		return false, err
+	}
+	start, err := r.asked.StartBackup(ctx)
+	if err != nil {
+		return false, err
+	} else if start.Lab != s.Lab {
+		return false, errOtherLab
+	}
+	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
+	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
+	r.behind, r.proven = start.Lost || status.State != client.Ready, s.provenBy(start.Bookmarks)
+	r.lacksYoung.Store(false)
+	expected := r.fetched + int64(status.Claims) - int64(s.Root.Claims)
+	r.progress = func(done int64) { r.Progress(done, max(done, expected)) }
+	if err := r.addClaims(ctx, s); err != nil {
+		return false, err
+	}
+	if r.Repair || !bytes.Equal(s.RecordsDigest, start.Records) {
+		if s.Records, err = r.addRecords(ctx, s.Records); err != nil {
+			return false, err
+		}
+	}
+	s.RecordsDigest = start.Records
+	if err := r.bookmark(ctx, s, start.Bookmarks); err != nil {
+		return false, err
+	}
+	now, err := r.node.Status(ctx)
+	return now.Expired != status.Expired, err
+}
