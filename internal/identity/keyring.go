@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -32,11 +31,12 @@ type Keyring struct {
 	// nodeKey, if set, is that node's.
 	nodeKey atomic.Pointer[NodeKey]
 	// byToken is keyed by a hash, so that a lookup's timing tells nothing of a token.
-	byToken       atomic.Pointer[map[[sha256.Size]byte]*AgentKey]
-	operatorToken atomic.Pointer[string]
+	byToken atomic.Pointer[map[[sha256.Size]byte]*AgentKey]
+	guarded atomic.Pointer[guarded]
 
-	mu    sync.Mutex // serialises Reload
-	files map[string]loadedKey
+	mu            sync.Mutex // serialises Reload
+	files         map[string]loadedKey
+	operatorToken string
 }
 
 type loadedKey struct {
@@ -49,6 +49,7 @@ type loadedKey struct {
 func OpenKeyring(dir string, registry *Registry, node string) *Keyring {
 	k := &Keyring{dir: dir, registry: registry, node: node}
 	k.byToken.Store(&map[[sha256.Size]byte]*AgentKey{})
+	k.guarded.Store(&guarded{})
 	_ = k.Reload()
 	return k
 }
@@ -83,36 +84,6 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 	return key, nil
 }
 
-// tokenLength is the length of the tokens that an Authority makes, in letters and digits of base 32.
-const tokenLength = 26
-
-// Guard makes HoldsToken know the operator's token too, unless that is short enough to be a word.
-func (k *Keyring) Guard(operatorToken string) {
-	if len(operatorToken) >= 16 {
-		k.operatorToken.Store(&operatorToken)
-	}
-}
-
-// HoldsToken reports whether text contains the token of an agent on this node, or its operator's.
-func (k *Keyring) HoldsToken(text string) bool {
-	if token := k.operatorToken.Load(); token != nil && strings.Contains(text, *token) {
-		return true
-	}
-	byToken := *k.byToken.Load()
-	for len(text) >= tokenLength {
-		// Looking from the end, most text is passed over a token's length at a time.
-		last := tokenLength - 1
-		for last >= 0 && (text[last]-'A' <= 'Z'-'A' || text[last]-'2' <= '7'-'2') {
-			last--
-		}
-		if last < 0 && byToken[sha256.Sum256([]byte(text[:tokenLength]))] != nil {
-			return true
-		}
-		text = text[max(last, 0)+1:]
-	}
-	return false
-}
-
 // Reload makes the keyring match its folder, and adds new keys' enrolments to
 // the registry. It leaves out, and reports, each file that it cannot use.
 func (k *Keyring) Reload() error {
@@ -139,6 +110,7 @@ func (k *Keyring) Reload() error {
 		byToken[sha256.Sum256([]byte(loaded.key.Token))] = loaded.key
 	}
 	k.files = files
+	k.guardTokens()
 	k.byToken.Store(&byToken)
 	return errors.Join(faults...)
 }
