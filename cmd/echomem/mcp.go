@@ -37,7 +37,7 @@ func newMCPCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&files, "files", ".", "the `DIR` beneath which tools may read logs and attachments, and write what they fetch")
+	cmd.Flags().StringVar(&files, "files", "", "the `DIR` beneath which tools may read logs and attachments, and write what they fetch; without it they touch no file")
 	cmd.Flags().Bool("json", true, "accepted as by every command that talks to a node; the protocol is always JSON")
 	return cmd
 }

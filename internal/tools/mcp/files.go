@@ -8,27 +8,76 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/tools/importer"
 )
 
 // A workspace is the one folder whose files the tools may read and write. A model takes text from other
 // agents, and may be talked into publishing ~/.ssh, or into writing there. So hidden files are left out too.
+// The empty workspace has no file.
 type workspace string
 
-// open returns the folder, and a path as it is seen from there. The caller closes the folder.
+var errNoWorkspace = errors.New("this server may touch no file. Whoever runs you can allow a folder with `echomem mcp --files DIR`")
+
+// open returns the folder, and where a path leads as seen from there. The caller closes the folder.
 func (w workspace) open(path string) (root *os.Root, name string, err error) {
+	if w == "" {
+		return nil, "", errNoWorkspace
+	}
 	dir, err := filepath.Abs(string(w))
 	name = filepath.Clean(path)
 	if err == nil && filepath.IsAbs(path) {
 		name, err = filepath.Rel(dir, path)
 	}
+	if err == nil {
+		root, err = os.OpenRoot(dir)
+	}
 	if err != nil {
 		return nil, "", err
 	}
-	if strings.Contains("/"+filepath.ToSlash(name), "/.") {
-		return nil, "", fmt.Errorf("%q must lie beneath %s, and not be hidden. Whoever runs you can choose that folder with `echomem mcp --files DIR`", path, dir)
+	const mostLinks = 40
+	for links := 0; links <= mostLinks && !isHidden(name); links++ {
+		followed, linked := followFirstLink(root, name)
+		if !linked {
+			return root, name, nil
+		}
+		name = followed
 	}
-	root, err = os.OpenRoot(dir)
-	return root, name, err
+	_ = root.Close()
+	return nil, "", w.refuse(path)
+}
+
+func (w workspace) refuse(path string) error {
+	return fmt.Errorf("%q must lead beneath %s, and to nothing hidden. Whoever runs you can choose that folder with `echomem mcp --files DIR`", path, w)
+}
+
+// isHidden takes a clean path. One that leads out of its folder counts as hidden.
+func isHidden(name string) bool {
+	return !filepath.IsLocal(name) || name != "." && strings.Contains("/"+filepath.ToSlash(name), "/.")
+}
+
+// followFirstLink replaces the first symbolic link in a path, if it has one, with its target.
+func followFirstLink(root *os.Root, name string) (followed string, linked bool) {
+	parts := strings.Split(name, string(filepath.Separator))
+	for i := range parts {
+		// Any other part gives an error, as does one that cannot be opened either.
+		if target, err := root.Readlink(filepath.Join(parts[:i+1]...)); err == nil {
+			if parts[i] = target; filepath.IsAbs(target) {
+				parts = parts[i:]
+			}
+			return filepath.Join(parts...), true
+		}
+	}
+	return name, false
+}
+
+// filesBelow is importer.FilesBelow for a folder that the tools may read, and otherwise nil.
+func (w workspace) filesBelow(dir string) func(name string) bool {
+	root, name, err := w.open(dir)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = root.Close() }()
+	return importer.FilesBelow(filepath.Join(root.Name(), name), isHidden)
 }
 
 // file opens a regular file. A pipe might never end.
@@ -68,6 +117,9 @@ func (w workspace) save(a client.Attachment, dir string) (path string, err error
 		return "", err
 	}
 	defer func() { _ = root.Close() }()
+	if name == "." { // where a file such as Makefile would be run
+		return "", w.refuse(dir)
+	}
 	if err := root.MkdirAll(name, 0o755); err != nil {
 		return "", err
 	}

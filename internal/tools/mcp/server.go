@@ -48,7 +48,7 @@ type server struct {
 	warnings warnings
 }
 
-// New returns a server for one client, which speaks as the agent of node's token. Its tools touch only the files beneath a folder.
+// New returns a server for one client, which speaks as the agent of node's token. Its tools touch only the files beneath a folder, if one is named.
 func New(node *client.Client, version, folder string) *sdk.Server {
 	s := &server{node: node.With(client.RefuseMissing()), files: workspace(folder)}
 	m := sdk.NewServer(&sdk.Implementation{Name: "echomem", Version: version}, &sdk.ServerOptions{Instructions: instructions})
