@@ -33,6 +33,12 @@ func newHost(t *testing.T) *host {
 	if !sig.UsesTables() {
 		t.Skip("this processor has no vector verifier")
 	}
+	if socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM, 0); err == nil {
+		_, err = unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PEERPIDFD)
+		if _ = unix.Close(socket); errors.Is(err, unix.ENOPROTOOPT) {
+			t.Skip("sharing tables needs Linux 6.5")
+		}
+	}
 	lab := identitytest.NewLab(t)
 	lab.AddNode("node", "")
 	return &host{lab, t, lab.AddAgent("first", "node")}

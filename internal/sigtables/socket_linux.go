@@ -16,7 +16,7 @@ import (
 // acceptPause is the wait after a failure to accept, as when the process has no descriptor left.
 const acceptPause = 100 * time.Millisecond
 
-var errStranger = errors.New("the process that offers them is another user's, or cannot reach this node's folder")
+var errStranger = errors.New("the process that offers them is another user's, or cannot be shown to reach this node's folder")
 
 // serve sends one byte, with the current image's descriptor, to each of this user's processes that connects. It reads nothing.
 func serve(listener *net.UnixListener, current func() *image) {
@@ -49,7 +49,7 @@ func fetch(ctx context.Context, address *net.UnixAddr, dir string) (*os.File, er
 	if err != nil {
 		return nil, err
 	}
-	if pid, ours := peerOf(conn); !ours || !reaches(pid, dir) {
+	if pid, ours := peerOf(conn); !ours || !reaches(pid, dir) || !peerLives(conn) {
 		return nil, errors.Join(errStranger, file.Close())
 	}
 	return file, nil
@@ -78,6 +78,18 @@ func peerOf(conn *net.UnixConn) (pid int, ours bool) {
 		}
 	})
 	return pid, ours
+}
+
+// peerLives reports whether the process at the other end still has its pid, so that what was learnt by that number was of it.
+// Linux before 6.5 cannot tell.
+func peerLives(conn *net.UnixConn) (lives bool) {
+	withDescriptor(conn, func(fd int) {
+		if process, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEERPIDFD); err == nil {
+			lives = unix.PidfdSendSignal(process, 0, nil, 0) == nil
+			_ = unix.Close(process)
+		}
+	})
+	return lives
 }
 
 // reaches reports whether a process sees the same folder at a path. One in another container may share our user and network, but not that.
