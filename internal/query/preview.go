@@ -73,7 +73,7 @@ func (v *View) firstFalls(falling map[int][]uint64, countsAfter map[uint64]int, 
 				f, err = v.WholeFinding(&s)
 			}
 			falls, bytes = append(falls, Fall{f, countsAfter[finding]}), bytes+f.Size()
-			more = err == nil && len(falls) < limit && bytes <= mostPageBytes
+			more = err == nil && len(falls) < limit && bytes <= MostPageBytes
 			return more
 		})
 		if err = cmp.Or(err, listErr); err != nil || !more {

@@ -93,15 +93,26 @@ func (d *Dealer) inTurn(ctx context.Context, s *search) error {
 }
 
 const (
-	mostBacklogs = 256
-	keptUnused   = time.Hour
+	mostBacklogs        = 256
+	mostCandidatesInAll = 8 * mostCandidates
+	keptUnused          = time.Hour
 )
+
+// forgetBacklogs bounds the memory that callers can take by asking with many filters.
+func (d *Dealer) forgetBacklogs(now time.Time) {
+	room := mostCandidatesInAll
+	maps.DeleteFunc(d.backlogs, func(_ Filter, b *backlog) bool {
+		if now.Sub(b.usedAt) > keptUnused || len(d.backlogs) > mostBacklogs || len(b.candidates) > room {
+			return true
+		}
+		room -= len(b.candidates)
+		return false
+	})
+}
 
 // backlogOf returns a filter's backlog, as of a view.
 func (d *Dealer) backlogOf(v *query.View, f Filter, now time.Time) (*backlog, error) {
-	maps.DeleteFunc(d.backlogs, func(_ Filter, b *backlog) bool {
-		return now.Sub(b.usedAt) > keptUnused || len(d.backlogs) > mostBacklogs
-	})
+	d.forgetBacklogs(now)
 	b := d.backlogs[f]
 	if b == nil {
 		b = &backlog{want: f.Want, wording: query.NewWording("", f.Prefix, f.Verdict, false), candidates: map[uint64]*candidate{}}

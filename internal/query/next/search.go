@@ -33,6 +33,7 @@ type search struct {
 
 	reached  uint64 // the last finding that it has passed
 	given    map[uint64]bool
+	bytes    int // of those
 	deferred []option
 	left     []*candidate // to others
 	done     bool
@@ -70,7 +71,7 @@ func newSearch(d *Dealer, r Request) *search {
 	}
 }
 
-func (s *search) full() bool { return len(s.Findings) >= s.Limit }
+func (s *search) full() bool { return len(s.Findings) >= s.Limit || s.bytes > query.MostPageBytes }
 
 // round goes some way further, and sets done if that is enough.
 func (s *search) round(v *query.View) (err error) {
@@ -327,5 +328,6 @@ func (s *search) give(c *candidate) (given bool, err error) {
 	}
 	f, err := s.view.WholeFinding(&stage)
 	s.Findings, s.given[c.finding] = append(s.Findings, f), true
+	s.bytes += f.Size()
 	return err == nil, err
 }
