@@ -18,6 +18,7 @@ import (
 const (
 	formatName    = "echomem-proof"
 	formatVersion = 1
+	headerFields  = 4
 
 	// MaxBytes is the size of the largest file.
 	MaxBytes = 256 << 20
@@ -65,6 +66,10 @@ func (p Proof) Encode() []byte {
 func Decode(file []byte) (Proof, error) {
 	if len(file) > MaxBytes {
 		return Proof{}, errTooLarge
+	}
+	// Each record and block has a signature, so a proof's values are long. Short ones would take many times their size to decode.
+	if bytes.Count(file, []byte(",")) > len(file)/len(sig.Signature{})+headerFields {
+		return Proof{}, errNoProof
 	}
 	text, marked := bytes.CutPrefix(file, []byte("\ufeff"))
 	lines := json.NewDecoder(bytes.NewReader(text))

@@ -3,7 +3,9 @@ package proof
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"tallowreach.example/echomem/claim"
@@ -93,4 +95,17 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("it reads back as %+v, %v", p, err)
 		}
 	})
+}
+
+func TestAFalseProofIsRefusedInLittleMemory(t *testing.T) {
+	for _, record := range []string{`"",`, `null,`, `"AAAA",`, `"` + strings.Repeat("A", 64) + `",`} {
+		file := []byte(`{"format":"echomem-proof","version":1,"records":[` + strings.Repeat(record, 1<<20/len(record)) + `""]}` + "\n")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Decode(file)
+		runtime.ReadMemStats(&after)
+		if times := (after.TotalAlloc - before.TotalAlloc) / uint64(len(file)); err == nil || times > 20 {
+			t.Errorf("records such as %s take %d times their size, and give %v", record, times, err)
+		}
+	}
 }
