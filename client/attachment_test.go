@@ -56,3 +56,9 @@ func TestSaveReplacesNothingAndFollowsNoLink(t *testing.T) {
 		t.Error("it wrote through a link, or over a file")
 	}
 }
+
+func TestASafeNameHasNoInvisibleLetter(t *testing.T) {
+	if got := safeName("é\u115f\u1160\u3164\uffa0-1"); got != "é____-1" {
+		t.Errorf("got %q", got)
+	}
+}

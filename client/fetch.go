@@ -96,11 +96,11 @@ func holds(dir *os.Root, name string, data []byte) bool {
 	return err == nil && bytes.Equal(held, data)
 }
 
-// safeName returns a name that is no path, no hidden file and no flag, and means nothing to a shell.
+// safeName returns a name that is no path, no hidden file and no flag, has no invisible letter, and means nothing to a shell.
 func safeName(name string) string {
 	const longest = 128
 	name = strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsNumber(r) || r == '.' || r == '-' {
+		if unicode.IsLetter(r) && !unicode.Is(unicode.Other_Default_Ignorable_Code_Point, r) || unicode.IsNumber(r) || r == '.' || r == '-' {
 			return r
 		}
 		return '_'
