@@ -14,7 +14,9 @@ import (
 // lenient takes what tools write and other readers accept: a name given twice, a
 // name in another letter case, and half of a surrogate pair where a snippet was cut.
 var lenient = json.JoinOptions(jsontext.AllowDuplicateNames(true), json.MatchCaseInsensitiveNames(true), jsontext.AllowInvalidUTF8(true),
-	json.WithUnmarshalers(json.UnmarshalFromFunc(wholeNumber)))
+	json.WithUnmarshalers(wholeNumbers))
+
+var wholeNumbers = json.UnmarshalFromFunc(wholeNumber)
 
 var errNotWhole = errors.New("not a whole number")
 
@@ -33,30 +35,46 @@ func wholeNumber(decoder *jsontext.Decoder, n *int) error {
 }
 
 // decodeAlone decodes one result, rule or artifact, so that a fault in it spoils no other.
-func decodeAlone(what string, value []byte, into any) error {
-	err := json.Unmarshal(value, into, lenient)
+func decodeAlone(what string, value []byte, into any, options json.Options) error {
+	err := json.Unmarshal(value, into, options)
+	if errors.Is(err, errDense) {
+		return fmt.Errorf("%s: %w", what, errDense)
+	}
 	if mismatch, ok := errors.AsType[*json.SemanticError](err); ok {
 		return fmt.Errorf("SARIF does not allow the value at %q in %s", mismatch.JSONPointer, what)
 	}
 	return err
 }
 
-// UnmarshalJSON keeps a fault for the results that use the rule, and the names by which they find it.
-func (r *rule) UnmarshalJSON(value []byte) error {
+// decodeShared is decodeAlone for what results share. fault is for those that use it, and err for the whole report.
+func decodeShared(what string, decoder *jsontext.Decoder, into any) (value []byte, fault, err error) {
+	if value, err = decoder.ReadValue(); err != nil {
+		return nil, nil, err
+	}
+	unmarshalers, _ := json.GetOption(decoder.Options(), json.WithUnmarshalers)
+	if fault = decodeAlone(what, value, into, json.JoinOptions(lenient, json.WithUnmarshalers(unmarshalers))); errors.Is(fault, errDense) {
+		return nil, nil, errDense
+	}
+	return value, fault, nil
+}
+
+// UnmarshalJSONFrom keeps a fault for the results that use the rule, and the names by which they find it.
+func (r *rule) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	type members rule
-	if r.err = decodeAlone("its rule", value, (*members)(r)); r.err != nil {
+	value, fault, err := decodeShared("its rule", decoder, (*members)(r))
+	if r.err = fault; fault != nil {
 		var names struct{ ID, GUID string }
 		_ = json.Unmarshal(value, &names, lenient) // a rule with no id can still be found by its index
 		r.ID, r.GUID = names.ID, names.GUID
 	}
-	return nil
+	return err
 }
 
-// UnmarshalJSON keeps a fault for the results that use the artifact.
-func (a *artifact) UnmarshalJSON(value []byte) error {
+// UnmarshalJSONFrom keeps a fault for the results that use the artifact.
+func (a *artifact) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err error) {
 	type members artifact
-	a.err = decodeAlone("its artifact", value, (*members)(a))
-	return nil
+	_, a.err, err = decodeShared("its artifact", decoder, (*members)(a))
+	return err
 }
 
 var errRepeated = errors.New("is given twice, so a reader would lose one of the lists; join them")
@@ -95,7 +113,12 @@ func (l *resultList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 
 func (r *run) result(i int) (*result, error) {
 	var res *result
-	if err := decodeAlone("the result", r.report[r.Results[i].start:r.Results[i].end], &res); err != nil {
+	const alwaysFits = 32 << 10
+	value, options := r.report[r.Results[i].start:r.Results[i].end], lenient
+	if len(value) > alwaysFits {
+		options = within(len(value))
+	}
+	if err := decodeAlone("the result", value, &res, options); err != nil {
 		return nil, err
 	}
 	if res == nil {

@@ -19,8 +19,8 @@ type spot struct {
 
 func (s spot) empty() bool { return s.path == "" && s.position == "" && s.logical == "" }
 
-// spots resolves the locations that say anything.
-func (f *files) spots(locations []location) ([]spot, error) {
+// spots resolves the locations that say anything. Their logical names are yet to be masked.
+func (f *files) spots(locations []location, left *room) ([]spot, error) {
 	var spots []spot
 	for i := range locations {
 		physical := &locations[i].PhysicalLocation
@@ -39,7 +39,10 @@ func (f *files) spots(locations []location) ([]spot, error) {
 			if err != nil {
 				return nil, err
 			}
-			s.logical, s.reportedLogical = f.rules.sites.logical(name), runText(name)
+			s.logical, s.reportedLogical = name, runText(name)
+		}
+		if !left.take(len(s.path) + len(s.logical)) {
+			return nil, errRepeating
 		}
 		if !s.empty() {
 			spots = append(spots, s)

@@ -43,7 +43,7 @@ type Place struct {
 // one result is that result's Err. It is an error for all of them if a project or a
 // root is unknown, since a guess would join different bugs or split one.
 func (r *Report) Results(options Options) (results []Result, warnings []string, err error) {
-	rules, total := newRules(options), 0
+	rules, left, total := newRules(options), roomForText(r.size), 0
 	for i := range r.runs {
 		total += len(r.runs[i].Results)
 	}
@@ -52,7 +52,7 @@ func (r *Report) Results(options Options) (results []Result, warnings []string, 
 	for i := range r.runs {
 		run := &r.runs[i]
 		reader := runReader{
-			run: run, files: newFiles(run, options.Project, rules), options: options,
+			run: run, files: newFiles(run, options.Project, rules), options: options, room: &left,
 			tool: toolName(run.Tool.Driver.Name), secretRules: map[resolvedRule]bool{},
 		}
 		present, err := reader.results(fmt.Sprintf("runs[%d]", i), results[done:][:len(run.Results)], ids[done:])
@@ -119,6 +119,7 @@ type runReader struct {
 	tool        string
 	secretRules map[resolvedRule]bool
 	namer       runNamer
+	room        *room
 }
 
 // results fills in results but for their subjects, and ids. It returns the ids that take part in ties.
@@ -133,6 +134,9 @@ func (r *runReader) results(where string, results []Result, ids []identity) (pre
 		}
 		skip, skipErr := res.skip()
 		first, err := r.read(res, out, &ids[i])
+		if errors.Is(err, errRepeating) {
+			return nil, err
+		}
 		// Suppressed results take part in ties, so that taking them renames no other.
 		if err == nil && (skip == "" || skip == Suppressed) {
 			present, out.suppressed = append(present, &ids[i]), skip == Suppressed
@@ -165,12 +169,20 @@ func checkRoot(first spot) error {
 
 // read fills in out's body and places, and id. It returns the location that the subject names.
 func (r *runReader) read(res *result, out *Result, id *identity) (first spot, err error) {
-	spots, spotsErr := r.files.spots(res.Locations)
+	spots, spotsErr := r.files.spots(res.Locations, r.room)
 	target, targetErr := r.files.find(res.AnalysisTarget)
 	request, reportedRequest, requestErr := r.files.request(res.WebRequest)
 	rule, ruleErr := r.run.ruleOf(res)
 	if err := cmp.Or(spotsErr, targetErr, requestErr, ruleErr); err != nil {
 		return first, err
+	}
+	message, err := res.Message.resolve(rule)
+	if !r.room.take(len(message) + len(r.tool) + len(rule.id) + len(target.path) + len(reportedRequest)) {
+		return first, errRepeating
+	}
+	aboutSecret := r.findsSecrets(rule) || namesSecret(message)
+	for i := range spots {
+		spots[i].logical = r.files.rules.sites.logical(spots[i].logical, aboutSecret)
 	}
 	*id, first = identify(r.tool, rule.id, res, spots, target, request)
 	for _, s := range spots {
@@ -178,22 +190,22 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 			out.Places = append(out.Places, place)
 		}
 	}
-	out.Body, err = res.Message.resolve(rule)
 	if res.BaselineState != "absent" { // which an earlier run found
-		r.namer.add(rule.id, out.Body, reportedRequest, spots, target)
+		r.namer.add(rule.id, message, reportedRequest, spots, target)
 	}
-	out.Body = r.body(out.Body, res, rule, first.path)
+	out.Body = r.body(message, res, rule, first.path, aboutSecret)
 	return first, err
 }
 
 // body is what is published of a result's message.
-func (r *runReader) body(message string, res *result, rule resolvedRule, path string) string {
+func (r *runReader) body(message string, res *result, rule resolvedRule, path string, aboutSecret bool) string {
 	if r.options.NoMessages {
 		return rule.id
 	}
 	text := redaction{text: message, public: []string{rule.id, path}}
 	text.hideAddresses(r.options.Sites)
-	if !r.findsSecrets(rule) && !namesSecret(message) {
+	text.hideUnnamed()
+	if !aboutSecret {
 		return text.String()
 	}
 	text.hideValues(res)

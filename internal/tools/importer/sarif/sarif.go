@@ -48,13 +48,19 @@ const (
 )
 
 // A Report is a parsed SARIF log.
-type Report struct{ runs []run }
+type Report struct {
+	runs []run
+	size int
+}
 
 // Parse reads a whole report. Faults of single results do not fail it: Results
 // reports them. The Report keeps data.
 func Parse(data []byte) (*Report, error) {
 	var parsed report
-	err := json.Unmarshal(data, &parsed, lenient)
+	err := json.Unmarshal(data, &parsed, within(len(data)))
+	if errors.Is(err, errDense) {
+		return nil, errDense
+	}
 	if err != nil { // which may be only because the report has another version, given later
 		_ = json.Unmarshal(data, &parsed.versioned, lenient)
 	}
@@ -78,7 +84,7 @@ func Parse(data []byte) (*Report, error) {
 			return nil, fmt.Errorf("runs[%d]: results kept in external property files are not supported; merge them into the report", i)
 		}
 	}
-	return &Report{runs: parsed.Runs}, nil
+	return &Report{runs: parsed.Runs, size: len(data)}, nil
 }
 
 // locate words an error from the JSON decoder, with its line.

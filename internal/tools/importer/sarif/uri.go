@@ -172,10 +172,10 @@ func (s sites) place(path string) string {
 var inName = pattern.Lazy(`/\\*/|[?&;#][\w.\[\]%$:-]+=|[^:]:[^:].*@`)
 
 // logical is what is published of a logical location's name.
-func (s sites) logical(name string) string {
+func (s sites) logical(name string, aboutSecret bool) string {
 	switch {
 	case !strings.ContainsAny(name, "/=@") || !inName().MatchString(name):
-		return name
+		return publicName(name, aboutSecret)
 	case remote(name):
 		return s.place(normalRemote(name))
 	}

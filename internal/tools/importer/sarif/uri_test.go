@@ -216,7 +216,7 @@ func BenchmarkLongMessage(b *testing.B) {
 			b.Run(fmt.Sprint(name, "-", size), func(b *testing.B) {
 				b.SetBytes(int64(len(message)))
 				for b.Loop() {
-					reader.body(message, &result{}, resolvedRule{}, "")
+					reader.body(message, &result{}, resolvedRule{}, "", namesSecret(message))
 				}
 			})
 		}

@@ -1,0 +1,59 @@
+package sarif
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func resultWith(t *testing.T, rule, message, logical string, options Options) Result {
+	t.Helper()
+	report, err := Parse(fmt.Appendf(nil, `{"version":"2.1.0","runs":[{"tool":{"driver":{"name":"t"}},"results":[
+		{"ruleId":%q,"message":{"text":%q},"locations":[{"logicalLocations":[{"name":%q}]}]}]}]}`, rule, message, logical))
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Project = "p"
+	results, _, err := report.Results(options)
+	if err != nil || results[0].Err != nil {
+		t.Fatal(err, results)
+	}
+	return results[0]
+}
+
+func TestASecretThatNothingNamesIsMasked(t *testing.T) {
+	for message, want := range map[string]string{
+		"in: curl -k -u ann:plum https://db.example": "in: curl -k -u ann:*** https://db.example",
+		"curl -su 'ann:ripe plum' x":                 "curl -su 'ann:***' x",
+		"curl --user=ann:plum":                       "curl --user=ann:***",
+		"root: mysql -uroot -pplum shop":             "root: mysql -uroot -p*** shop",
+		`sshpass -p "ripe plum" ssh db`:              "sshpass -p *** ssh db",
+		"redis-cli -h db -a plum":                    "redis-cli -h db -a ***",
+		"to https://q7d2m9x4k1z8w5t3.hooks.example":  "to https://***.hooks.example",
+		"it sends Xk9fT2qLm7Zr":                      "it sends ***",
+
+		"mkdir -p out; gcc -pedantic; sort -u names":                "",
+		"parseUTF8String at 0x7f3a9c1e22b0 calls _ZN3Foo3barEv2Int": "",
+	} {
+		if got := resultWith(t, "R", message, "f", Options{}).Body; got != want && (want != "" || got != message) {
+			t.Errorf("%q becomes %q", message, got)
+		}
+	}
+}
+
+func TestALogicalNameBringsNoSecretIntoASubject(t *testing.T) {
+	for _, rule := range []string{"hardcoded-password", "R"} {
+		for _, options := range []Options{{}, {NoMessages: true}} {
+			for _, name := range []string{"ENV DB_PASSWORD=plum", "password: plum", `login(password, "plum")`, "ENV DB_PASSWORD plum7Lm2Vx9Kp4"} {
+				if got := resultWith(t, rule, "m", name, options).Subject; strings.Contains(got, "plum") {
+					t.Errorf("the subject is %q", got)
+				}
+			}
+			for _, name := range []string{"com.shop.Db.setPassword(java.lang.String, int)", "Key::operator=(Key const&)", "aws_db_instance.main.password"} {
+				if got := resultWith(t, rule, "m", name, options).Subject; got != "p t "+rule+" "+name {
+					t.Errorf("the subject is %q", got)
+				}
+			}
+		}
+	}
+}
