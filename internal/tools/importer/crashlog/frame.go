@@ -55,7 +55,7 @@ func (c *frameCache) rustFrame(text string) frame { return c.parsed(frameText{te
 func (c *frameCache) parsed(text frameText) frame {
 	f, ok := c.Map[text]
 	if !ok {
-		f = parseFrame(text.text, text.rust)
+		f = parseFrame(toolsFrame(text.text), text.rust)
 		c.Put(text, f, maxCached)
 	}
 	return f

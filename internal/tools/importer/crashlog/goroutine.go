@@ -28,6 +28,7 @@ func (r *report) takeGo(line string, cache *frameCache) bool {
 		r.ended = !r.tentative
 		if r.tentative && m[1] != "0" { // which is the scheduler
 			r.tentative, r.values = false, r.values+" "+m[1]
+			r.bare = line == m[0]
 			r.startStack("")
 		}
 		return true
@@ -62,6 +63,7 @@ func (r *report) takeGoCall(line string) bool {
 		r.err, r.ended = errMixed, true
 	}
 	r.function, r.lead = frame{text: m[1], address: m[2]}, lead
+	r.touched = r.bare && lead > 0 && !strings.HasSuffix(strings.TrimSuffix(line, m[0]), " ")
 	return true
 }
 
@@ -75,7 +77,13 @@ func (r *report) takeGoSource(line string, cache *frameCache) bool {
 	if m[2] == "" && (!goFile().MatchString(m[1]) || len(lead) > r.lead && !absolutePath().MatchString(lead[r.lead])) {
 		return false
 	}
-	f := cache.frame("in " + r.function.text + " " + strings.TrimSuffix(m[0], m[2]))
+	if r.touched {
+		r.err, r.ended = errWrittenInto, true
+		return true
+	}
+	source := strings.TrimSuffix(m[0], m[2])
+	f := cache.frame("in " + r.function.text + " " + source)
+	f.text = "in " + r.function.text + " " + shownGoSource(r.function.text, source)
 	f.address, r.function = r.function.address+m[2], frame{}
 	r.add(f)
 	r.ended = r.ended || r.kind != dataRace && goOutermost().MatchString(f.function)

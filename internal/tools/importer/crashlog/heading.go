@@ -111,7 +111,8 @@ func refuse(cause string) func([]string) *report {
 }
 
 func startToolError(m []string) *report {
-	r := &report{kind: kindOf(m[3]), heading: m[2] + ": " + m[3], values: m[1] + m[3]}
+	message := toolsMessage(m[3])
+	r := &report{kind: kindOf(message), heading: m[2] + ": " + message, values: m[1] + m[3]}
 	if signal := r.kind == stackOverflow || strings.Contains(m[3], " on unknown address"); !signal && m[2] != "libFuzzer" { // no process outlives those
 		r.pid = number().FindString(m[1])
 	}

@@ -71,6 +71,8 @@ type report struct {
 	afterFrame bool  // the line before was a frame
 	function   frame // in Go, the frame that waits for its second line
 	lead       int   // the number of words before that frame's function, or before Rust's backtrace
+	bare       bool  // in Go, the stack's lines have no prefix
+	touched    bool  // other output has run into that frame's function
 	indent     int   // in Go, of the heading
 	recovered  bool  // Go's heading says that another panic follows
 }
