@@ -91,7 +91,7 @@ func TestEndingAPolicyTakesTheHorizonBack(t *testing.T) {
 	retain(l, time.Second, "--claims", "200", "--at-least", "0s")
 	awaitExpired(t, l, old[0], l.All()...)
 	administer(l, "retain", "--all")
-	l.MustRun(a.Client, "restore", export)
+	l.MustRun(a.Client, "restore", export, "--dir", l.NodeDir(0))
 	l.Await("no horizon", func(s httpapi.Status) bool { return s.Horizon == "" }, l.All()...)
 	awaitWhole(l)
 	for node := range l.Nodes {
@@ -125,7 +125,7 @@ func TestRestoredClaimsExpireAgain(t *testing.T) {
 	l.MustRun(a.Client, "export", export)
 	retain(l, time.Second, "--claims", "20")
 	awaitExpired(t, l, old[0], l.All()...)
-	l.MustRun(a.Client, "restore", export)
+	l.MustRun(a.Client, "restore", export, "--dir", l.NodeDir(0))
 	a.claim(old[0])
 	awaitExpired(t, l, old[0], l.All()...)
 	l.Await("keeping only the newest", func(s httpapi.Status) bool { return s.Claims == 20 }, l.All()...)

@@ -20,6 +20,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/tools/backup"
 	"tallowreach.example/echomem/internal/tools/load/corpus"
@@ -35,6 +36,8 @@ type backedUp struct {
 	// traffic counts the bytes of bodies, both ways. The proxy refuses a request of over limit bytes, unless that is 0.
 	traffic, limit atomic.Int64
 	published      int
+	// before, if set, is told the path of each request that the proxy is about to pass on.
+	before atomic.Pointer[func(path string)]
 }
 
 type countingWriter struct {
@@ -48,9 +51,13 @@ func (w countingWriter) Write(p []byte) (int, error) {
 }
 
 func newBackedUp(t *testing.T) *backedUp {
+	return backedUpUnder(t, identity.NewAuthority())
+}
+
+func backedUpUnder(t *testing.T, authority *identity.Authority) *backedUp {
 	t.Parallel()
 	b := &backedUp{T: t, dir: filepath.Join(t.TempDir(), "backups")}
-	b.lab, b.processes = startMCPCluster(t, 1)
+	b.lab, b.processes = startClusterUnder(t, cluster.Plan{Nodes: 1, AgentsPerNode: 3}, authority)
 	target, err := url.Parse(b.lab.Nodes[0].API)
 	must(t, err)
 	onward := httputil.NewSingleHostReverseProxy(target)
@@ -59,6 +66,9 @@ func newBackedUp(t *testing.T) *backedUp {
 		if limit := b.limit.Load(); limit > 0 && r.ContentLength > limit {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
 			return
+		}
+		if before := b.before.Load(); before != nil {
+			(*before)(r.URL.Path)
 		}
 		b.traffic.Add(r.ContentLength)
 		onward.ServeHTTP(countingWriter{w, &b.traffic}, r)
@@ -156,13 +166,21 @@ func (b *backedUp) wipe() client.Status { return b.wipeAndStartWith() }
 
 func (b *backedUp) wipeAndStartWith(flags ...string) client.Status {
 	last := b.status()
+	b.restartAfter(func() { must(b.T, os.RemoveAll(b.dataDir())) }, flags...)
+	return last
+}
+
+func (b *backedUp) dataDir() string {
+	return filepath.Join(b.lab.Dir, "nodes", b.lab.Nodes[0].Name, "data")
+}
+
+func (b *backedUp) restartAfter(meanwhile func(), flags ...string) {
 	must(b.T, b.processes[0].Stop())
-	must(b.T, os.RemoveAll(filepath.Join(b.lab.Dir, "nodes", last.Node, "data")))
+	meanwhile()
 	binary, err := exec.LookPath("echomem")
 	must(b.T, err)
 	b.processes[0], err = b.lab.Start(b.lab.Nodes[0], cluster.Launch{Binary: binary, Args: flags})
 	must(b.T, err)
-	return last
 }
 
 func (b *backedUp) expectWholeRestore(folder *backup.Folder, latest bool) {
@@ -246,11 +264,15 @@ func TestABackupAndARestorePassAProxysLimit(t *testing.T) {
 	}
 }
 
-// expireAllBut sets the smallest policy, and waits until so many claims are left.
-func (b *backedUp) expireAllBut(left uint64) {
-	retain := exec.Command("echomem", "retain", "--claims", "1", "--step", "1s", "--now", "--yes", "--authority", filepath.Join(b.lab.Dir, "authority.key"))
+func (b *backedUp) retain(flags ...string) {
+	retain := exec.Command("echomem", append([]string{"retain", "--authority", filepath.Join(b.lab.Dir, "authority.key")}, flags...)...)
 	retain.Env = mcpProcess(b.processes[0], 0).Env
 	must(b.T, retain.Run())
+}
+
+// expireAllBut sets the smallest policy, and waits until so many claims are left.
+func (b *backedUp) expireAllBut(left uint64) {
+	b.retain("--claims", "1", "--step", "1s", "--now", "--yes")
 	for deadline := time.Now().Add(scriptWait); b.status().Claims != left && time.Now().Before(deadline); {
 		time.Sleep(20 * time.Millisecond)
 	}

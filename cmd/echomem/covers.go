@@ -15,7 +15,8 @@ func newCoversCommand() *cobra.Command {
 		Use:   "covers NEW OLD",
 		Short: "Check that a new export may replace an old one",
 		Long: "Fail if the export OLD holds a claim that the export NEW lacks, expired or not, or if\n" +
-			"either is not whole. `echomem export FILE` checks this itself; a script that deletes\n" +
+			"either is not whole. It verifies each claim of NEW, and wants the authority's records\n" +
+			"of OLD there too. `echomem export FILE` checks this itself; a script that deletes\n" +
 			"an export should check first. Either file may be gzipped. It needs no node.",
 		Example:           "  sync new.jsonl.gz && echomem covers --replace new.jsonl.gz lab.jsonl.gz",
 		Args:              arguments(2, 2),

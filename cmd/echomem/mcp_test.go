@@ -15,6 +15,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 type object = map[string]any
@@ -38,13 +39,20 @@ func startMCPCluster(t *testing.T, nodes int) (*cluster.Cluster, []*cluster.Proc
 
 func startCluster(t *testing.T, plan cluster.Plan) (*cluster.Cluster, []*cluster.Process) {
 	t.Helper()
+	return startClusterUnder(t, plan, identity.NewAuthority())
+}
+
+func startClusterUnder(t *testing.T, plan cluster.Plan, authority *identity.Authority) (*cluster.Cluster, []*cluster.Process) {
+	t.Helper()
 	binary, err := exec.LookPath("echomem")
 	must(t, err)
 	port, release, err := cluster.ReservePorts(2 * plan.Nodes)
 	must(t, err)
 	t.Cleanup(release)
 	plan.Port = port
-	lab, err := cluster.Init(t.TempDir(), plan)
+	members, err := plan.Members()
+	must(t, err)
+	lab, err := cluster.Found(t.TempDir(), members, authority)
 	must(t, err)
 	processes, err := lab.StartAll(lab.Nodes, cluster.Launch{Binary: binary})
 	must(t, err)

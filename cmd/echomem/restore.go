@@ -20,8 +20,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup or an export into a node of the same lab",
 		Long: "Load a folder of backups, or an export (- for standard input), into a node under the\n" +
 			"same authority key. The node verifies every record and claim, and its peers then fetch\n" +
-			"them. Nothing is deleted, and restoring twice changes nothing. Once all of it is in, a\n" +
-			"lab that had lost every disk answers reads again. That needs --dir.\n" +
+			"them. Nothing is deleted, and restoring twice changes nothing. The lab answers no reads\n" +
+			"until all of it is in, and then does even if it had lost every disk. That needs --dir.\n" +
 			"A folder gives the claims of all its snapshots, and the policy then drops what it does\n" +
 			"not keep. A damaged file is named, and the rest is restored.",
 		Example:           "  echomem restore /backups/lab\n  gunzip < lab.jsonl.gz | echomem restore -",
@@ -29,7 +29,7 @@ func newRestoreCommand() *cobra.Command {
 		ValidArgsFunction: completeFiles,
 	}
 	latest := cmd.Flags().Bool("latest", false, "restore only the folder's newest snapshot")
-	asOperator := operatorFlag(cmd, "if the node has lost claims")
+	asOperator := operatorFlag(cmd, "if the node lacks any of the claims")
 	restore := func(s *session, args []string) error {
 		if info, err := os.Stat(args[0]); args[0] != "-" && err == nil && info.IsDir() || *latest {
 			return openBackups(s, args[0], "claims restored").restore(*latest)
@@ -45,7 +45,7 @@ func newRestoreCommand() *cobra.Command {
 			s.note("%s: line %d: %s", args[0], line, cause)
 		})
 		progress.Clear()
-		s.warnOfRevoked(r)
+		s.warnOfAgents(r)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
@@ -65,10 +65,14 @@ func (s *session) printRestored(r backup.Restored) {
 	s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
 }
 
-func (s *session) warnOfRevoked(r backup.Restored) {
+func (s *session) warnOfAgents(r backup.Restored) {
 	if len(r.Revoked) > 0 {
 		s.note("warning: the backup has these agents revoked, so their tokens in this lab have ended: %s. `echomem enrol agent` brings one back,\n"+
 			"and `echomem revoke agent` withdraws whatever it published here before the restore", strings.Join(r.Revoked, ", "))
+	}
+	if len(r.Demoted) > 0 {
+		s.note("warning: these agents were curators, and their keys in this lab are not: %s. Their earlier links hold.\n"+
+			"`echomem enrol agent --replace --curator` makes one a curator again", strings.Join(r.Demoted, ", "))
 	}
 }
 
@@ -85,7 +89,7 @@ func (b *backups) restore(latest bool) error {
 		err = fmt.Errorf("%w\n--latest leaves out the claims that had expired by the newest snapshot", err)
 	}
 	err = b.report(r, err, func() { b.printRestored(r.Restored) })
-	b.warnOfRevoked(r.Restored)
+	b.warnOfAgents(r.Restored)
 	if err != nil {
 		return err
 	}

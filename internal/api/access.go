@@ -85,6 +85,10 @@ var access = map[string]callers{
 	// Without the operator's token too, this ends no wait for lost claims.
 	"POST /v1/restored": publishers,
 
+	"POST /v1/restore/hold":      operators,
+	"DELETE /v1/restore/hold":    operators,
+	"POST /v1/restore/bookmarks": operators,
+
 	"POST /v1/drain":     operators,
 	"DELETE /v1/pending": operators,
 }
@@ -106,7 +110,7 @@ func (s *server) authorize(c *call, who callers) (err error) {
 	c.keyring = s.Keyring
 	switch {
 	case who == operators:
-		return s.requireOperator(operatorToken, "to change the node")
+		return s.requireOperator(operatorToken, "to change the node or the lab")
 	case who != readers && c.agent.ReadOnly():
 		return refuseField(client.ProblemReadOnly, "Authorization", "this token is read-only")
 	}

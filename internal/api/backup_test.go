@@ -6,8 +6,10 @@ import (
 	"tallowreach.example/echomem/internal/manifest"
 )
 
+func (*fakeMesh) SetHold(context.Context, string, bool) {}
+
 func (*fakeMesh) Bookmarks() []manifest.Bookmark { return nil }
 
-func (*fakeMesh) PlaceBookmark(context.Context) manifest.Bookmark {
+func (*fakeMesh) PlaceBookmark(context.Context, uint64) manifest.Bookmark {
 	return manifest.Bookmark{Series: 1, At: 1}
 }

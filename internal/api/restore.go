@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,7 @@ func (s *server) routeRestores() {
 	}, s.heldKeys)
 	handle(s, route{
 		id: "restore-frames", method: http.MethodPost, path: "/v1/restore/frames", summary: "Import packed claims, parents first",
-		slots: s.limits.transfers, takes: binaryContent(), gives: map[int]content{http.StatusOK: jsonOf[client.FramesRestored](s)},
+		slots: s.limits.restores, takes: binaryContent(), gives: map[int]content{http.StatusOK: jsonOf[client.FramesRestored](s)},
 	}, s.restoreFrames)
 }
 
@@ -37,7 +38,15 @@ func (s *server) heldKeys(c *call, _ *struct{}) error {
 		return err
 	}
 	held := make([]byte, (len(keys)+7)/8)
-	if err := s.Store.FindKeys(keys, func(i int, _ uint64) { held[i/8] |= 1 << (i % 8) }); err != nil {
+	var positions []uint64
+	err = s.Store.FindKeys(keys, func(i int, position uint64) {
+		held[i/8] |= 1 << (i % 8)
+		positions = append(positions, position)
+	})
+	if err == nil {
+		err = s.readBack(c, positions)
+	}
+	if err != nil {
 		return err
 	}
 	if err := s.Store.Sync(); err != nil {
@@ -46,12 +55,37 @@ func (s *server) heldKeys(c *call, _ *struct{}) error {
 	return c.sendBytes(held)
 }
 
+// readBack fails unless the log can give the claims at some positions. The index alone does not show that one is damaged.
+func (s *server) readBack(ctx context.Context, positions []uint64) error {
+	slices.Sort(positions)
+	for positions = slices.Compact(positions); len(positions) > 0 && ctx.Err() == nil; {
+		_, n, err := s.Store.ReadFrames(positions, framesBytes)
+		if err != nil {
+			return err
+		}
+		positions = positions[n:]
+	}
+	return ctx.Err()
+}
+
+// readDuplicates is readBack for the blocks of an import that the store had already.
+func (s *server) readDuplicates(ctx context.Context, results []store.Result) error {
+	var positions []uint64
+	for i := range results {
+		if results[i].Status == store.Duplicate {
+			positions = append(positions, results[i].Seq)
+		}
+	}
+	return s.readBack(ctx, positions)
+}
+
 func (s *server) restoreFrames(c *call, _ *struct{}) error {
 	if err := c.mustBePermanent(); err != nil {
 		return err
 	}
 	s.Widen()
 	in := frameImport{server: s, call: c, dictionaries: map[pack.DictionaryID]*pack.Dictionary{}, stream: s.Store.Stream()}
+	in.asPacked = s.isOperator(c.request.Header.Get(operatorHeader))
 	in.windows, in.failed = errgroup.WithContext(c)
 	in.windows.SetLimit(min(runtime.GOMAXPROCS(0), mostWindows))
 	err := parcel.Read(bufio.NewReaderSize(c, chunkBytes), in.add)
@@ -80,6 +114,8 @@ type frameImport struct {
 	dictionaries map[pack.DictionaryID]*pack.Dictionary
 	windows      *errgroup.Group
 	failed       context.Context
+	// asPacked has the log keep the caller's dictionaries, with which the lab may then pack. An agent's claims are packed anew.
+	asPacked bool
 
 	frames               []wantedFrame // of the next window
 	blocks, bytes, total int
@@ -104,6 +140,7 @@ func (in *frameImport) add(item parcel.Item) (err error) {
 	}
 	id, _ := pack.DictionaryOf(item.Bytes) // Outline has read its header
 	in.frames = append(in.frames, wantedFrame{item, in.dictionaries[id]})
+	before := in.total
 	for i := range in.codes {
 		in.bytes += in.codes[i].PayloadSize() + len(claim.Block{}.Signature)
 		if item.Skip>>i&1 == 0 {
@@ -111,7 +148,9 @@ func (in *frameImport) add(item parcel.Item) (err error) {
 			in.total++
 		}
 	}
-	if in.total > parcel.MaxKeys {
+	if in.total == before { // such frames would count towards no limit
+		return refuse(client.ProblemMalformed, "each frame of a parcel must bring a block")
+	} else if in.total > parcel.MaxKeys {
 		return refuse(client.ProblemTooLarge, "a parcel may bring %d blocks", parcel.MaxKeys)
 	} else if in.blocks >= windowLines || in.bytes >= windowBytes {
 		in.startWindow()
@@ -158,11 +197,12 @@ func (in *frameImport) startWindow() {
 			submitted()
 			return ticket.Wait()
 		})
-		if err == nil {
-			in.spreadImport(in.call, results)
-			in.count(results)
+		if err != nil {
+			return err
 		}
-		return err
+		in.spreadImport(in.call, results)
+		in.count(results)
+		return in.readDuplicates(in.call, results)
 	})
 }
 
@@ -176,7 +216,9 @@ func (in *frameImport) unpack(frames []wantedFrame, room []byte) (blocks []claim
 		if err != nil {
 			return nil, nil, err
 		}
-		unpacked = append(unpacked, frame)
+		if in.asPacked {
+			unpacked = append(unpacked, frame)
+		}
 		decoder.Reset()
 		for i, block := range frame.Blocks {
 			if wanted.Skip>>i&1 != 0 {

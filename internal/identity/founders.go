@@ -36,6 +36,10 @@ type Merge struct {
 	NotBefore time.Time
 	// Revoked are the agents whose tokens work now, and would be revoked.
 	Revoked []string
+	// Demoted are the export's curators whose present keys are no curators'.
+	Demoted []string
+	// Unplaced are the lab's permanent nodes that have no zone, if the export would have it require zones.
+	Unplaced []string
 }
 
 // PlanMerge compares the records that a node holds with those of an export.
@@ -70,7 +74,14 @@ func PlanMerge(held, export [][]byte) (m Merge, err error) {
 			m.Revoked = append(m.Revoked, name)
 		case after.agents[name] != enrolment && old.byID[enrolment.id] == nil:
 			m.Ended = append(m.Ended, "agent "+name)
+		case after.agents[name].Founder && !after.agents[name].Curator && old.agents[name] != nil && old.agents[name].Curator:
+			m.Demoted = append(m.Demoted, name)
 		}
+	}
+	if after.ZonesRequired() && !before.ZonesRequired() {
+		_, were := before.Zones()
+		_, are := after.Zones()
+		m.Unplaced = slices.DeleteFunc(were, func(name string) bool { return !slices.Contains(are, name) })
 	}
 	return m, nil
 }

@@ -11,8 +11,12 @@ import (
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
-// ReadFrames returns the blocks at some rising positions, until their plain size is maxBytes, and how many positions
-// it has been through. It passes over any that has expired. Blocks that are stored packed come as frames with Bytes
+// mostDictionaries bounds those that one read keeps in memory.
+const mostDictionaries = 8
+
+// ReadFrames returns the blocks at some rising positions, until their plain size is maxBytes or they need mostDictionaries,
+// and how many positions it has been through.
+// It passes over any that has expired. Blocks that are stored packed come as frames with Bytes
 // alone, which hold no others. The rest come as frames with Blocks alone.
 func (s *Store) ReadFrames(positions []uint64, maxBytes int) (frames []pack.Frame, n int, err error) {
 	read := codeReadings.Get().(*codeReading)
@@ -20,7 +24,7 @@ func (s *Store) ReadFrames(positions []uint64, maxBytes int) (frames []pack.Fram
 	add := func(r blocklog.Record) error {
 		read.add(positions[n], &r)
 		n, maxBytes = n+1, maxBytes-r.Size()
-		if maxBytes <= 0 {
+		if maxBytes <= 0 || len(read.dictionaries) == mostDictionaries {
 			return errEnough
 		}
 		return nil
@@ -52,6 +56,8 @@ type codeReading struct {
 	codes     []pack.Code
 	plain     []claim.Block
 	room      []byte
+	// dictionaries are those of the codes.
+	dictionaries []pack.DictionaryID
 }
 
 var codeReadings = sync.Pool{New: func() any { return new(codeReading) }}
@@ -59,7 +65,7 @@ var codeReadings = sync.Pool{New: func() any { return new(codeReading) }}
 func (c *codeReading) recycle() {
 	clear(c.codes)
 	clear(c.plain)
-	c.positions, c.codes, c.plain = c.positions[:0], c.codes[:0], c.plain[:0]
+	c.positions, c.codes, c.plain, c.dictionaries = c.positions[:0], c.codes[:0], c.plain[:0], c.dictionaries[:0]
 	codeReadings.Put(c)
 }
 
@@ -67,6 +73,9 @@ func (c *codeReading) add(position uint64, r *blocklog.Record) {
 	c.positions = append(c.positions, position)
 	if r.Code != nil {
 		c.codes = append(c.codes, *r.Code)
+		if id := r.Code.Dictionary().ID(); !slices.Contains(c.dictionaries, id) {
+			c.dictionaries = append(c.dictionaries, id)
+		}
 	} else {
 		c.codes, c.plain = append(c.codes, pack.Code{}), append(c.plain, r.Block)
 	}

@@ -42,6 +42,7 @@ type Table struct {
 	held, saved []manifest.Bookmark
 	saving      bool
 	saveAt      time.Duration
+	series      uint64
 	// own is the last that was placed here, when the log had head. It is shared once a peer has told it.
 	own    manifest.Bookmark
 	head   uint64
@@ -56,16 +57,26 @@ func New(t *links.Table, c Config, now func() time.Time, announce func()) *Table
 // Held returns all that this node has.
 func (t *Table) Held() []manifest.Bookmark { return t.held }
 
+// Latest returns the date of the newest, or 0.
+func (t *Table) Latest() uint64 {
+	if len(t.held) == 0 {
+		return 0
+	}
+	return t.held[0].At
+}
+
 // Tell returns those for a heartbeat.
 func (t *Table) Tell() []manifest.Bookmark { return t.held[:min(len(t.held), mostTold)] }
 
-// Place returns a bookmark for all that this node holds.
-func (t *Table) Place() manifest.Bookmark {
-	if t.own.Series == 0 {
-		t.own.Series = t.links.Rand.Uint64() | 1
+// Place returns a bookmark for all that this node holds. It is of this process's own series, unless one is given.
+func (t *Table) Place(series uint64) manifest.Bookmark {
+	if t.series == 0 {
+		t.series = t.links.Rand.Uint64() | 1
 	}
-	if head := t.links.Store.Head(); head != t.head || clockOf(t.now().Add(-saveGap)) >= t.own.At {
-		t.own.At, t.head, t.shared, t.saveAt = max(t.own.At+1, clockOf(t.now())), head, false, 0
+	series, head := cmp.Or(series, t.series), t.links.Store.Head()
+	if series != t.own.Series || head != t.head || clockOf(t.now().Add(-saveGap)) >= t.own.At {
+		t.own = manifest.Bookmark{Series: series, At: max(t.own.At+1, clockOf(t.now()))}
+		t.head, t.shared, t.saveAt = head, false, 0
 		t.take(t.own)
 	}
 	return t.own

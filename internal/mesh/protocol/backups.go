@@ -22,3 +22,12 @@ func (m *Machine) labTime() time.Time {
 	now, _ := m.clocks.Earliest()
 	return now
 }
+
+// SetHold is holds.Set.
+func (m *Machine) SetHold(now time.Duration, name string, held bool) {
+	m.observe(now)
+	m.holds.Set(name, held)
+}
+
+// HoldSpread reports whether all of this node's trees know how a named restore stands.
+func (m *Machine) HoldSpread(name string) bool { return m.holds.Spread(name, m.tree.Members()) }

@@ -102,9 +102,9 @@ func (r *run) add(ctx context.Context, alone bool) (Added, error) {
 func (r *run) settle(ctx context.Context, s *snapshot) error {
 	last := *s
 	for pass := 1; ; pass++ {
-		dropped, err := r.pass(ctx, s)
+		err := r.pass(ctx, s)
 		lags := s.Root.Lacking > last.Root.Lacking && s.Node != last.Node && !r.behind
-		if err != nil || pass == mostPasses || !dropped && !lags {
+		if err != nil || pass == mostPasses || s.Steady && !lags {
 			return err
 		} else if lags && pause.For(ctx, firstRest<<(pass-1)) != nil {
 			return ctx.Err()
@@ -112,17 +112,17 @@ func (r *run) settle(ctx context.Context, s *snapshot) error {
 	}
 }
 
-// pass gives a snapshot the claims and records that the node holds now. It reports whether any claims expired meanwhile.
-func (r *run) pass(ctx context.Context, s *snapshot) (dropped bool, err error) {
+// pass gives a snapshot the claims and records that the node holds now.
+func (r *run) pass(ctx context.Context, s *snapshot) error {
 	status, err := r.asked.Status(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	start, err := r.asked.StartBackup(ctx)
 	if err != nil {
-		return false, err
+		return err
 	} else if start.Lab != s.Lab {
-		return false, errOtherLab
+		return errOtherLab
 	}
 	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
 	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
@@ -131,17 +131,18 @@ func (r *run) pass(ctx context.Context, s *snapshot) (dropped bool, err error) {
 	expected := r.fetched + int64(status.Claims) - int64(s.Root.Claims)
 	r.progress = func(done int64) { r.Progress(done, max(done, expected)) }
 	if err := r.addClaims(ctx, s); err != nil {
-		return false, err
+		return err
 	}
 	if r.Repair || !bytes.Equal(s.RecordsDigest, start.Records) {
 		if s.Records, err = r.addRecords(ctx, s.Records); err != nil {
-			return false, err
+			return err
 		}
 	}
 	s.RecordsDigest = start.Records
 	if err := r.bookmark(ctx, s, start.Bookmarks); err != nil {
-		return false, err
+		return err
 	}
 	now, err := r.node.Status(ctx)
-	return now.Expired != status.Expired, err
+	s.Steady = now.Expired == status.Expired
+	return err
 }

@@ -27,6 +27,15 @@ func notAmong(held, wanted []client.Bookmark) []client.Bookmark {
 // seriesOf returns that of the bookmark which a node gets when all of a snapshot has been restored to it.
 func seriesOf(file string) string { return file[strings.LastIndexByte(file, '-')+1:][:16] }
 
+// leaveBookmark does that if the node and the token allow. Otherwise the next run needs to come before the next drop.
+func leaveBookmark(ctx context.Context, node *client.Client, began client.Challenge, series string) error {
+	_, err := node.RestoredSnapshot(ctx, began, series)
+	if client.StatusCode(err) == http.StatusNotFound || client.TypeOf(err) == client.ProblemNotOperator {
+		return nil
+	}
+	return err
+}
+
 // bookmark ends a pass. The node refuses if it has restarted since that began, when it had the bookmarks that are held.
 func (r *run) bookmark(ctx context.Context, s *snapshot, held []client.Bookmark) error {
 	placed, err := r.node.PlaceBookmark(ctx, r.asOf)

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/binary"
@@ -11,9 +12,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
-	json "github.com/go-json-experiment/json/v1"
+	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
@@ -22,6 +24,9 @@ import (
 
 // keysAtOnce bounds the memory of a comparison, at 8 bytes each.
 const keysAtOnce = 8 << 20
+
+// checkBytes of lines are verified together.
+const checkBytes = 1 << 20
 
 var errUnsound = errors.New("the new export must replace nothing")
 
@@ -41,7 +46,7 @@ func (s *shortfall) Error() string {
 	return fmt.Sprintf("%s holds %s that the new export lacks. %s", s.last, terminal.Plural(s.claims, "claim"), why)
 }
 
-// Covers fails unless the export at one path holds each claim of the file at another. Either file may be gzipped.
+// Covers fails unless the export at one path is sound, and holds each claim and record of the file at another. Either file may be gzipped.
 func Covers(ctx context.Context, next, last string) error { return covers(ctx, next, last, keysAtOnce) }
 
 func covers(ctx context.Context, next, last string, atOnce uint64) (err error) {
@@ -54,15 +59,19 @@ func covers(ctx context.Context, next, last string, atOnce uint64) (err error) {
 		}
 	}
 	short := &shortfall{last: last}
+	var ours, theirs [][]byte
 	err = readFile(next, func(head header, lines *bufio.Scanner) error {
-		short.mayHaveExpired = identity.AnyExpires(head.Records)
-		return held.fill(ctx, lines)
+		ours, short.mayHaveExpired = head.Records, identity.AnyExpires(head.Records)
+		return held.fillChecked(ctx, &head, lines)
 	})
 	if err != nil && held.writeErr == nil {
 		return fmt.Errorf("%w: %w", errUnsound, err)
 	}
 	if info, statErr := os.Stat(last); err == nil && (statErr != nil || !info.Mode().IsRegular() || info.Size() > 0) {
-		err = readFile(last, func(_ header, lines *bufio.Scanner) error { return wanted.fill(ctx, lines) })
+		err = readFile(last, func(head header, lines *bufio.Scanner) error {
+			theirs = head.Records
+			return wanted.fill(ctx, lines, func([]byte) {})
+		})
 	}
 	var keys []uint64
 	for part, parts := uint64(0), held.length/atOnce+1; part < parts && err == nil; part++ {
@@ -77,6 +86,8 @@ func covers(ctx context.Context, next, last string, atOnce uint64) (err error) {
 	}
 	if err == nil && short.claims > 0 {
 		return short
+	} else if err == nil && !identity.HasAllIssued(ours, theirs) {
+		return fmt.Errorf("%s holds records of the authority that the new export lacks. They are lost unless you restore that file", last)
 	}
 	return err
 }
@@ -115,29 +126,42 @@ type keyList struct {
 	writeErr error
 }
 
-// fill lists the blocks, and fails unless the last line is a trailer that counts them.
-func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner) error {
-	var lastLine []byte
-	out := bufio.NewWriter(l.file)
-	for ctx.Err() == nil && lines.Scan() {
-		if len(bytes.TrimSpace(lines.Bytes())) > 0 {
-			lastLine = append(lastLine[:0], lines.Bytes()...)
+// fillChecked is fill for an export in which a restore would have to accept every block.
+func (l *keyList) fillChecked(ctx context.Context, head *header, lines *bufio.Scanner) error {
+	signers, err := signersOf(head)
+	if err != nil {
+		return err
+	}
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	err = l.fill(ctx, lines, func(piece []byte) { checks.Go(func() error { return checkSigned(piece, signers) }) })
+	return cmp.Or(checks.Wait(), err)
+}
+
+// idIn returns the one that a line of an export gives.
+func idIn(line []byte) (claim.ID, error) {
+	_, text, _ := bytes.Cut(line, []byte(`"id":`)) // the other fields are base64
+	text, _, _ = bytes.Cut(bytes.TrimLeft(text, ` "`), []byte(`"`))
+	return claim.ParseID(string(text))
+}
+
+// fill lists the blocks, and fails unless a trailer counts them. It hands over their lines, many at a time.
+func (l *keyList) fill(ctx context.Context, lines *bufio.Scanner, each func(piece []byte)) error {
+	out, blocks := bufio.NewWriter(l.file), blockReader{lines: lines}
+	for piece := blocks.next(checkBytes); len(piece) > 0 && ctx.Err() == nil; piece = blocks.next(checkBytes) {
+		for line := range bytes.Lines(piece) {
+			if id, err := idIn(line); err == nil {
+				_, _ = out.Write(id[claim.IDSize-8:]) // Flush tells
+				l.length++
+			}
 		}
-		_, text, _ := bytes.Cut(lines.Bytes(), []byte(`"id":`)) // the other fields are base64
-		text, _, _ = bytes.Cut(bytes.TrimLeft(text, ` "`), []byte(`"`))
-		if id, err := claim.ParseID(string(text)); err == nil {
-			_, _ = out.Write(id[claim.IDSize-8:]) // Flush tells
-			l.length++
-		}
+		each(piece)
 	}
 	l.writeErr = out.Flush()
-	err := errors.Join(lines.Err(), ctx.Err(), l.writeErr)
-	var end trailer
-	end.End.Blocks = -1
-	if err == nil && (json.Unmarshal(lastLine, &end) != nil || end.End.Blocks != int64(l.length)) {
-		return errors.New("it is cut short or damaged")
+	if err := errors.Join(ctx.Err(), l.writeErr); err != nil {
+		return err
 	}
-	return err
+	return blocks.checkEnd(int64(l.length))
 }
 
 // each calls fn for the keys in one of so many parts.

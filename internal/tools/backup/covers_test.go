@@ -1,9 +1,9 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,12 +19,31 @@ import (
 	"tallowreach.example/echomem/internal/identity/identitytest"
 )
 
-// exportOf returns an export with a claim at each clock from one up to another.
-func exportOf(records [][]byte, from, to uint64) []byte {
-	content, _ := json.Marshal(headerOf(client.Status{Horizon: new(time.UnixMicro(50))}, records))
+// An exporter is a lab with one agent.
+type exporter struct {
+	*identitytest.Lab
+	id    claim.LabID
+	agent *identity.AgentKey
+}
+
+func newExporter(t testing.TB) exporter {
+	lab := identitytest.NewLab(t)
+	lab.AddNode("n0", "127.0.0.1:1")
+	return exporter{lab, lab.Registry().Lab(), lab.AddAgent("ann", "n0")}
+}
+
+func (e exporter) lineAt(clock uint64) []byte {
+	block, id, _ := claim.Seal(claim.Claim{Kind: claim.Observe, Lab: e.id, Enrolment: e.agent.Enrolment(), At: clock + 1, Subject: "s", Verdict: "v"}, e.agent.Key)
+	line, _ := json.Marshal(client.Block{ID: id.String(), Payload: block.Payload, Signature: block.Signature[:]})
+	return line
+}
+
+// export returns one with a claim at each clock from one up to another.
+func (e exporter) export(from, to uint64) []byte {
+	status := client.Status{Horizon: new(time.UnixMicro(50)), Authority: fmt.Sprintf("%x", e.Registry().Authority())}
+	content, _ := json.Marshal(headerOf(status, e.Registry().View().Records()))
 	for clock := from; clock < to; clock++ {
-		line, _ := json.Marshal(client.Block{ID: claim.MakeID(clock, sha256.Sum256(fmt.Append(nil, clock))).String()})
-		content = fmt.Appendf(content, "\n%s", line)
+		content = fmt.Appendf(content, "\n%s", e.lineAt(clock))
 	}
 	return fmt.Appendf(content, "\n{\"end\":{\"blocks\":%d}}\n", to-from)
 }
@@ -39,17 +58,18 @@ func gzipped(content []byte) []byte {
 
 func TestWhatANewExportLacks(t *testing.T) {
 	const fails = -1
-	last, empty := exportOf(nil, 0, 100), exportOf(nil, 0, 0)
+	lab := newExporter(t)
+	last, empty := lab.export(0, 100), lab.export(0, 0)
 	for name, c := range map[string]struct {
 		next, last []byte
 		lacks      int64
 	}{
-		"grown":                   {exportOf(nil, 0, 200), last, 0},
+		"grown":                   {lab.export(0, 200), last, 0},
 		"empty":                   {empty, last, 100},
-		"larger, less one":        {exportOf(nil, 1, 200), last, 1},
-		"gzipped":                 {gzipped(exportOf(nil, 3, 200)), gzipped(last), 3},
-		"behind the horizon":      {exportOf(nil, 50, 100), last, 50},
-		"a record is replaced":    {last, exportOf([][]byte{[]byte("a")}, 0, 100), 0},
+		"larger, less one":        {lab.export(1, 200), last, 1},
+		"gzipped":                 {gzipped(lab.export(3, 200)), gzipped(last), 3},
+		"behind the horizon":      {lab.export(50, 100), last, 50},
+		"a record is replaced":    {last, bytes.Replace(last, []byte(`"records":[`), []byte(`"records":["YQ==",`), 1), 0},
 		"the last has no header":  {empty, last[5:], fails},
 		"the last is cut short":   {empty, last[:len(last)-25], fails},
 		"the last is no export":   {empty, []byte("some\nnotes"), fails},
@@ -79,12 +99,13 @@ func TestWhatANewExportLacks(t *testing.T) {
 }
 
 func TestAFileGoesOnlyIfTheNewOneHasAllItsClaims(t *testing.T) {
-	lab := identitytest.NewLab(t)
+	lab := newExporter(t)
 	lab.Retain(identity.Retention{})
-	plain := exportOf(lab.Records(), 1, 100)
+	fuller := lab.export(0, 100)
+	plain := lab.export(1, 100)
 	lab.Retain(identity.Retention{Claims: 10, AtLeast: time.Hour, Step: time.Minute})
 	lab.Retain(identity.Retention{})
-	expired, fuller := exportOf(lab.Records(), 1, 100), exportOf(nil, 0, 100)
+	expired := lab.export(1, 100)
 	cut, unknown := gzipped(plain)[:200], []byte("\xfd7zXZ")
 	for name, c := range map[string]struct {
 		next, last   []byte
@@ -93,6 +114,7 @@ func TestAFileGoesOnlyIfTheNewOneHasAllItsClaims(t *testing.T) {
 	}{
 		"covered":                 {fuller, plain, false, false, [][]byte{fuller}},
 		"lost":                    {plain, fuller, true, false, [][]byte{plain, fuller}},
+		"a record is lost":        {plain, expired, true, false, [][]byte{plain, expired}},
 		"lost or expired":         {expired, fuller, false, true, [][]byte{expired, fuller}},
 		"the last is damaged":     {expired, cut, true, false, [][]byte{expired, cut}},
 		"the last is no export":   {expired, unknown, true, false, [][]byte{expired, unknown}},
@@ -113,4 +135,45 @@ func TestAFileGoesOnlyIfTheNewOneHasAllItsClaims(t *testing.T) {
 			t.Errorf("%s: the error is %v, a note was made: %t, and the files are %v", name, err, noted, files)
 		}
 	}
+}
+
+func TestAnExportWithAFlippedBitReplacesNothing(t *testing.T) {
+	sound, dir := newExporter(t).export(0, 2), t.TempDir()
+	next, last := filepath.Join(dir, "next"), filepath.Join(dir, "last")
+	for at := bytes.Index(sound, []byte(`"records"`)); at < len(sound)-1; at += 7 {
+		damaged := bytes.Clone(sound)
+		damaged[at] ^= 0x20
+		if os.WriteFile(next, damaged, 0o600) != nil || os.WriteFile(last, sound, 0o600) != nil {
+			t.Fatal("cannot write the files")
+		}
+		for _, path := range []string{last, last + " is absent"} {
+			if err := Replace(t.Context(), next, path, nil); !errors.Is(err, errUnsound) {
+				t.Fatalf("with a flip at the end of %q: %v", damaged[at-20:at+1], err)
+			}
+		}
+	}
+}
+
+func FuzzCovers(f *testing.F) {
+	lab := newExporter(f)
+	last := lab.export(0, 2)
+	f.Add(last)
+	f.Add(gzipped(lab.export(1, 3)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		dir := t.TempDir()
+		next, path := filepath.Join(dir, "next"), filepath.Join(dir, "last")
+		if os.WriteFile(next, content, 0o600) != nil || os.WriteFile(path, last, 0o600) != nil {
+			t.Fatal("cannot write the files")
+		}
+		if Covers(t.Context(), next, path) != nil {
+			return
+		}
+		err := readFile(next, func(_ header, lines *bufio.Scanner) error {
+			blocks := blockReader{lines: lines}
+			return blocks.checkEnd(int64(bytes.Count(blocks.next(pieceBytes), []byte(`"id":`))))
+		})
+		if err != nil {
+			t.Errorf("it covers the last, but a restore would say: %v", err)
+		}
+	})
 }

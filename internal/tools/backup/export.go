@@ -35,11 +35,16 @@ type header struct {
 	Claims int64 `json:"claims"`
 	// Horizon is the node's. Of older claims, the export holds only those that the policy keeps.
 	Horizon *time.Time `json:"horizon,omitempty"`
-	Records [][]byte   `json:"records"`
+	// Authority is the key that has signed the Records, in hex.
+	Authority string   `json:"authority,omitempty"`
+	Records   [][]byte `json:"records"`
 }
 
 func headerOf(s client.Status, records [][]byte) header {
-	return header{Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Horizon: s.Horizon, Records: records}
+	return header{
+		Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Horizon: s.Horizon,
+		Authority: s.Authority, Records: records,
+	}
 }
 
 type trailer struct {
@@ -85,7 +90,13 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 			return err
 		}
 		exported.Records, exported.Horizon = len(records), now.Horizon
-		return json.NewEncoder(w).Encode(headerOf(now, records))
+		line, err := json.Marshal(headerOf(now, records))
+		if len(records) > mostRecords || len(line) > mostHeaderBytes {
+			return fmt.Errorf("%w; use `echomem backup`", errHeaderTooLarge)
+		} else if err == nil {
+			_, err = w.Write(append(line, '\n'))
+		}
+		return err
 	}
 	err = node.Export(ctx, writerFunc(func(lines []byte) (int, error) {
 		if err := begin(); err != nil {
@@ -127,6 +138,9 @@ func ExportFile(ctx context.Context, node *client.Client, path string, progress 
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return exported, err
+	}
+	if !exists(path) {
+		return exported, move(file.Name(), path)
 	}
 	return exported, Replace(ctx, file.Name(), path, note)
 }

@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"fmt"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +15,8 @@ import (
 
 // A proxy that speaks HTTP/1.0 to the node ends its own reply cleanly, wherever the node's was cut.
 func TestOnlyAWholeExportReplacesTheLastOne(t *testing.T) {
+	lab := newExporter(t)
+	records, _ := json.Marshal(client.Records{Records: lab.Records()})
 	for _, c := range []struct {
 		promised, sent string
 		whole          bool
@@ -23,16 +25,16 @@ func TestOnlyAWholeExportReplacesTheLastOne(t *testing.T) {
 		{"2", "{}\n", false}, {"2", "{}\n{", false}, {"2", "", false}, {"", "{}\n", false},
 	} {
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body := "{}"
+			body := string(records)
 			if r.URL.Path == "/v1/blocks" {
-				body = strings.ReplaceAll(c.sent, "{}", fmt.Sprintf(`{"id":"%016x-%064x"}`, 1, 1))
+				body = strings.ReplaceAll(c.sent, "{}", string(lab.lineAt(0)))
 				w.Header().Set("Echomem-Lines", c.promised)
 			}
 			_, _ = io.WriteString(w, body)
 		}))
 		t.Cleanup(proxy.Close)
 		path := filepath.Join(t.TempDir(), "lab.jsonl")
-		last := exportOf(nil, 0, 0)
+		last := lab.export(0, 0)
 		if err := os.WriteFile(path, last, 0o600); err != nil {
 			t.Fatal(err)
 		}

@@ -16,6 +16,9 @@ import (
 func Replace(ctx context.Context, next, path string, note func(string)) error {
 	last, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		if err := Covers(ctx, next, next); err != nil {
+			return err
+		}
 		return move(next, path)
 	} else if err != nil {
 		return err

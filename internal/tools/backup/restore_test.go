@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -52,6 +53,27 @@ func TestARestoreThatExpiryInterruptsFails(t *testing.T) {
 	}
 }
 
+func TestNothingIsRestoredUntilTheNodesHaveTheZonesThatItRequires(t *testing.T) {
+	for _, zone := range []string{"", "east"} {
+		lab := identitytest.NewLab(t)
+		key := lab.AddNode("rack1", "127.0.0.1:1")
+		registry := lab.Registry()
+		key.Zone = zone
+		required, err := lab.Authority.RequireZones()
+		if err := errors.Join(err, registry.Announce(key, "127.0.0.1:2", "127.0.0.1")); err != nil {
+			t.Fatal(err)
+		}
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(client.Records{Records: registry.View().Records()})
+		}))
+		t.Cleanup(node.Close)
+		_, err = planMerge(t.Context(), client.New(node.URL, "token"), "ann", [][]byte{required})
+		if (err != nil) != (zone == "") || err != nil && !strings.Contains(err.Error(), "have none: rack1") {
+			t.Errorf("in the zone %q: %v", zone, err)
+		}
+	}
+}
+
 // A lab of over 1.28 million records has a header of over 256 MiB.
 func TestAHeaderOfAnyLengthIsRead(t *testing.T) {
 	const chunks, inChunk = 260, 1 << 10
@@ -66,8 +88,27 @@ func TestAHeaderOfAnyLengthIsRead(t *testing.T) {
 	}
 }
 
+// endless repeats its text.
+type endless string
+
+func (e endless) Read(p []byte) (n int, err error) {
+	for ; n+len(e) <= len(p); n += len(e) {
+		copy(p[n:], e)
+	}
+	return n, nil
+}
+
+func TestAHeaderWithNoEndIsRefused(t *testing.T) {
+	for start, rest := range map[string]endless{`"node":"`: "a", `"records":[`: `"",`, `"other":[[`: "0,"} {
+		header := io.MultiReader(strings.NewReader(`{"format":"echomem-export",`+start), io.LimitReader(rest, 32<<20))
+		if _, _, err := readHeader(header); !errors.Is(err, errHeaderTooLarge) {
+			t.Errorf("%s%s: %v", start, rest, err)
+		}
+	}
+}
+
 func FuzzReadHeader(f *testing.F) {
-	f.Add(exportOf([][]byte{{1}}, 0, 2))
+	f.Add(newExporter(f).export(0, 2))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if head, lines, err := readHeader(bytes.NewReader(file)); err == nil && (head.Format != formatName || lines == nil) {
 			t.Fatalf("it took %+v for a header", head)

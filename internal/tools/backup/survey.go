@@ -21,7 +21,8 @@ type survey struct {
 	uses, spares []*use
 	byPlace      map[place]*use
 	retractions  []parcel.Key
-	horizon      uint64
+	// horizon is the highest of any, and unsteady that of any which is not Steady.
+	horizon, unsteady uint64
 	// claims is the number in the largest.
 	claims uint64
 	// blind is set if a snapshot or a tree could not be read, so that any file may belong.
@@ -57,6 +58,9 @@ func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 		one, err := f.snapshot(file)
 		s.files[file], s.blind = true, s.blind || err != nil
 		s.horizon, s.claims = max(s.horizon, one.Horizon), max(s.claims, one.Root.Claims)
+		if !one.Steady {
+			s.unsteady = max(s.unsteady, one.Horizon)
+		}
 		for _, name := range one.Records {
 			s.files[name.file(records)] = true
 		}

@@ -23,6 +23,33 @@ type uploader struct {
 	limit atomic.Int64
 }
 
+func newUploader(node *client.Client) *uploader {
+	u := &uploader{node: node}
+	u.limit.Store(uploadBytes)
+	return u
+}
+
+// held asks the node which of n rising keys it has.
+func (u *uploader) held(ctx context.Context, n int, key func(int) parcel.Key) (held bitmap, err error) {
+	keys, asked := make([]parcel.Key, n), 0
+	for i := range keys {
+		keys[i] = key(i)
+	}
+	for asked < n && err == nil {
+		most := min(parcel.MaxKeys, int(u.limit.Load())/len(parcel.Key{}))
+		err = client.InHalves(keys[asked:min(asked+most, n)], func(part []parcel.Key) error {
+			reply, err := u.node.HeldKeys(ctx, parcel.AppendKeys(nil, part))
+			for i := 0; i < len(part) && err == nil; i, asked = i+1, asked+1 {
+				if bitmap(reply).has(i) {
+					held.set(asked)
+				}
+			}
+			return err
+		})
+	}
+	return held, err
+}
+
 // An upload is some claims in order of key, and their parcel.
 type upload struct {
 	entries []entry

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -14,7 +15,7 @@ func TestABookmarkOutlastsEveryDiskAndComesOnlyWithItsClaims(t *testing.T) {
 	l := newLab(t, 3)
 	l.start(l.nodes...)
 	l.nodes[0].add(2000, 10)
-	placed := l.nodes[0].mesh.PlaceBookmark(t.Context())
+	placed := l.nodes[0].mesh.PlaceBookmark(t.Context(), 0)
 	for _, n := range l.nodes {
 		n.stop()
 		n.start(false)
@@ -31,11 +32,11 @@ func TestANodeThatWasAwayGetsNoBookmarkOfWhatItMissed(t *testing.T) {
 	l := newLab(t, 3)
 	l.start(l.nodes...)
 	home, other, away := l.nodes[0], l.nodes[1], l.nodes[2]
-	earlier := home.mesh.PlaceBookmark(t.Context())
+	earlier := home.mesh.PlaceBookmark(t.Context(), 0)
 	l.eventually("saved", func() bool { return len(away.store.Manifest().Record().Bookmarks) > 0 })
 	away.stop()
 	home.publish(1, 10)
-	placed := home.mesh.PlaceBookmark(t.Context())
+	placed := home.mesh.PlaceBookmark(t.Context(), 0)
 	home.stop()
 	other.stop()
 	away.restart(true)
@@ -46,4 +47,34 @@ func TestANodeThatWasAwayGetsNoBookmarkOfWhatItMissed(t *testing.T) {
 	}
 	home.restart(false)
 	l.eventually("brought back", func() bool { return away.hasBookmark(placed) })
+}
+
+func TestANodeAnswersOnlyBeforeARestoreOrWithAllOfIt(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 5)
+	l.start(l.nodes...)
+	home, late := l.nodes[3], l.nodes[4]
+	late.stop()
+	home.mesh.SetHold(t.Context(), "a backup", true)
+	wantNoPart := func(nodes ...*node) (held bool) {
+		for _, n := range nodes {
+			status := n.mesh.Status()
+			if claims := n.store.Stats().Claims; status.Ready && !status.Held && claims != 3000 {
+				t.Fatalf("%s answers with %d claims", n.key.Name(), claims)
+			}
+			held = held || status.Held
+		}
+		return held
+	}
+	l.eventually("held", func() bool {
+		return !slices.ContainsFunc(l.nodes[:4], func(n *node) bool { return !n.mesh.Status().Held })
+	})
+	home.add(100, 10)
+	late.restart(false)
+	l.eventually("ready", func() bool { return wantNoPart(l.nodes...) && late.mesh.Status().Ready })
+	home.add(2900, 10)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	home.mesh.SetHold(ended, "a backup", false)
+	l.eventually("released", func() bool { return !wantNoPart(l.nodes...) })
 }

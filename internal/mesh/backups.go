@@ -25,11 +25,17 @@ func (m *Mesh) Bookmarks() (held []manifest.Bookmark) {
 }
 
 // PlaceBookmark returns one for all that this node holds, once it would outlast this node's disk or ctx has ended.
-// It is zero if the mesh has stopped.
-func (m *Mesh) PlaceBookmark(ctx context.Context) (b manifest.Bookmark) {
-	m.input(func(now time.Duration) { b = m.machine.Bookmarks(now).Place() })
+// Its series is as in bookmarks.Place. It is zero if the mesh has stopped.
+func (m *Mesh) PlaceBookmark(ctx context.Context, series uint64) (b manifest.Bookmark) {
+	m.input(func(now time.Duration) { b = m.machine.Bookmarks(now).Place(series) })
 	m.await(ctx, m.machine.BookmarkKept)
 	return b
+}
+
+// SetHold is holds.Set. It returns once every node within reach knows, or ctx has ended.
+func (m *Mesh) SetHold(ctx context.Context, name string, held bool) {
+	m.input(func(now time.Duration) { m.machine.SetHold(now, name, held) })
+	m.await(ctx, func() bool { return m.machine.HoldSpread(name) })
 }
 
 // await returns once the machine is in some state, or ctx or the mesh has ended. It is for calls that are rare.

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/tools/backup"
+)
+
+// recordedBackups was made by record-release.sh, beside it.
+const recordedBackups = "../../internal/tools/backup/testdata/de97a1f"
+
+// newRecorded returns an empty lab under the recorded authority, a copy of the recording, and the recorded lab's last status.
+func newRecorded(t *testing.T) (b *backedUp, dir string, was client.Status) {
+	dir = t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(recordedBackups)))
+	status, err := os.ReadFile(filepath.Join(dir, "status.json"))
+	must(t, err)
+	must(t, json.Unmarshal(status, &was))
+	must(t, os.Chmod(filepath.Join(dir, "authority.key"), 0o600))
+	authority, err := identity.ReadAuthority(filepath.Join(dir, "authority.key"))
+	must(t, err)
+	b = backedUpUnder(t, authority)
+	b.dir = filepath.Join(dir, "backups")
+	return b, dir, was
+}
+
+func TestAReleasesBackupIsCheckedRestoredAndAddedTo(t *testing.T) {
+	b, _, was := newRecorded(t)
+	if checked, err := b.sound().Check(t.Context(), noProgress); err != nil || checked.Snapshots != 3 {
+		t.Fatalf("%+v: %v", checked, err)
+	}
+	if r := b.restore(b.sound(), true); !r.Whole || b.status().ClaimsDigest != was.ClaimsDigest || b.status().Policy == nil {
+		t.Fatalf("it restored %+v, to %+v", r, b.status())
+	}
+	b.retain("--all")
+	b.observe(1, time.Now())
+	if added := b.add(); added.Lost || added.New != 1 || added.Claims != was.Claims+1 {
+		t.Errorf("it added %+v", added)
+	}
+	if r := b.restore(b.sound(), false); !r.Whole || r.Accepted != 23 {
+		t.Errorf("with those that had expired, it restored %+v", r)
+	}
+}
+
+func TestAReleasesExportIsRestoredAndReplaced(t *testing.T) {
+	b, dir, was := newRecorded(t)
+	path := filepath.Join(dir, "export")
+	must(t, backup.Covers(t.Context(), path, path))
+	content, err := os.ReadFile(path)
+	must(t, err)
+	if r, err := backup.Restore(t.Context(), b.node, bytes.NewReader(content), noProgress, nil); err != nil || b.status().ClaimsDigest != was.ClaimsDigest {
+		t.Fatalf("it restored %+v: %v", r, err)
+	}
+	_, err = backup.ExportFile(t.Context(), b.node, path, noProgress, func(note string) { t.Error(note) })
+	must(t, err)
+}
