@@ -235,3 +235,28 @@ func BenchmarkParity(b *testing.B) {
 		}
 	})
 }
+
+func TestACommitGetsPastAnUnreadableEndOfAnyFile(t *testing.T) {
+	const seed = 1
+	fill := func() (*disktest.FS, *model, *rand.Rand) {
+		fs, live, rng := disktest.New(), newModel(), rand.New(rand.NewPCG(seed, 0))
+		db := openTest(t, fs)
+		live.commitRounds(t, rng, db, 3, 100)
+		must(t, errors.Join(db.AwaitMerges(t.Context()), db.Close()))
+		return fs, live, rng
+	}
+	for i := 0; ; i++ {
+		sound, live, rng := fill()
+		if i >= len(sound.Files(testDir)) {
+			return
+		}
+		path := sound.Files(testDir)[i]
+		fs, err := sound.WithBadSector(path, int64(len(contentOf(t, sound, path))-1))
+		must(t, err)
+		db := openTest(t, fs)
+		live.commitRounds(t, rng, db, 2, 100)
+		must(t, db.Close())
+		db = openTest(t, fs)
+		must(t, errors.Join(live.compare(rng, db), db.Check(t.Context()), db.Close()))
+	}
+}

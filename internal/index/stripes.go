@@ -70,9 +70,47 @@ func (f *file) appender() appender {
 }
 
 func (a *appender) write(b []byte, at int64) {
-	if a.err == nil {
-		_, a.err = a.file.WriteAt(b, at)
+	if a.err != nil {
+		return
 	}
+	_, a.err = a.file.WriteAt(b, at)
+	if errors.Is(a.err, syscall.EIO) && at == onDisk(a.file.size()) && a.file.endIsUnreadable() {
+		if a.err = a.file.rewriteEnd(); a.err == nil {
+			_, a.err = a.file.WriteAt(b, at)
+		}
+	}
+}
+
+// endIsUnreadable reports whether the committed content ends within a sector that the disk cannot give.
+// The system must read a sector to write a part of it, so nothing can be appended there.
+func (f *file) endIsUnreadable() bool {
+	size := f.size()
+	if size%sectorSize == 0 {
+		return false
+	}
+	_, err := f.ReadAt(make([]byte, 1), onDisk(size-1))
+	return errors.Is(err, syscall.EIO)
+}
+
+// rewriteEnd writes that sector whole, from the parity. It pads it with zeros, so only the appender may call it.
+func (f *file) rewriteEnd() error {
+	f.mending.Lock()
+	defer f.mending.Unlock()
+	w := f.written.Load()
+	start, size := w.lastStripe()
+	buf := make([]byte, sectorsIn(size)*sectorSize)
+	stripe, _, err := f.readStripe(buf, w, start)
+	if err != nil {
+		return err
+	}
+	last := len(buf) - sectorSize
+	if !parityIn(w.Parity, size).fits(stripe, last) {
+		return fmt.Errorf("%w: the end of %s cannot be read", ErrCorrupt, f.path)
+	}
+	if _, err = f.WriteAt(buf[last:], onDisk(start)+int64(last)); errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: the end of %s can be neither read nor written", ErrCorrupt, f.path)
+	}
+	return err
 }
 
 func (a *appender) append(b []byte) {
