@@ -93,13 +93,8 @@ func (f *Folder) remove() {
 }
 
 func (f *Folder) discard(path string) {
-	if f.exists(path) && f.fs.Remove(path) == nil {
+	if files := (reader{fs: f.fs}); files.exists(path) && f.fs.Remove(path) == nil {
 		_ = f.fs.SyncDir(filepath.Dir(path))
 	}
 	delete(f.written, path)
-}
-
-func (f *Folder) exists(path string) bool {
-	file, err := f.fs.OpenFile(path, false)
-	return err == nil && file.Close() == nil
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 
 	"tallowreach.example/echomem/internal/disk"
@@ -205,4 +206,19 @@ func FuzzImport(f *testing.F) {
 		again, _ := open(t, fs)
 		equal(t, "damaged, and trusted", []bool{again.Found().Inner.Damaged, again.Record().Node.Trusted}, []bool{false, m.Record().Node.Trusted})
 	})
+}
+
+func TestAFileThatCannotBeOpenedIsNotTakenForMissing(t *testing.T) {
+	fs := disktest.New()
+	runReleased(t, fs, 1)
+	for _, path := range []string{"node/flushed", "node/mesh.state", "node/corrections", "node/data/mesh.state", "node/data/left-out"} {
+		fs.SetHook(func(op disktest.Op) error {
+			if op.Path == path {
+				return syscall.EMFILE
+			}
+			return nil
+		})
+		_, err := manifest.Open(fs, "node/data", manifest.Options{Dir: "node", Former: New(fs, "node", "node/data")})
+		equal(t, "whether the error of "+path+" stops the start", errors.Is(err, syscall.EMFILE), true)
+	}
 }
