@@ -67,7 +67,7 @@ func wantRecords(t *testing.T, l *Log, want []Record) {
 			t.Fatalf("%v: %v", r.Position, err)
 		}
 	}
-	must(t, l.Scan(0, func(r Record, _ bool) error { positions = append(positions, r.Position); return nil }))
+	must(t, scanAll(l, func(r Record, _ bool) error { positions = append(positions, r.Position); return nil }))
 	if !slices.EqualFunc(positions, want, func(p Position, r Record) bool { return p == r.Position }) {
 		t.Fatalf("Scan finds %d records, not %d", len(positions), len(want))
 	}
@@ -84,7 +84,7 @@ func dropMost(t *testing.T, l *Log, records []Record) (kept []Record) {
 			}
 		}
 		return nil
-	}, []byte("note"))
+	}, []byte("note"), 0)
 	must(t, errors.Join(err, l.Adopt(), l.Reclaim(t.Context(), func(Record) bool { return true })))
 	return kept
 }

@@ -223,6 +223,9 @@ func (l *Log) littleUsed() map[pack.DictionaryID]bool {
 
 // sweepDictionaries deletes those that no file needs, and has Pack see to the files that keep little used ones. It needs rewriting.
 func (l *Log) sweepDictionaries() error {
+	if slices.ContainsFunc(l.segments(), l.awaitsMender) {
+		return nil // which ones its damage needs is not known
+	}
 	names, err := l.fs.List(l.dir)
 	little := l.littleUsed()
 	l.mu.Lock()

@@ -18,10 +18,10 @@ const gateName = "00000000.log"
 func ReadGate(fs disk.FS, dir string) (uint32, error) {
 	path := filepath.Join(dir, gateName)
 	content, err := disk.ReadFile(fs, path)
-	if err != nil {
+	if err != nil && !IsUnreadable(err) {
 		return 0, err
 	}
-	if len(content) == len(gate(0)) {
+	if err == nil && len(content) == len(gate(0)) {
 		if version := binary.LittleEndian.Uint32(content[len(magic):]); string(content) == string(gate(version)) {
 			return version, nil
 		}

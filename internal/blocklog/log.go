@@ -56,6 +56,7 @@ type Log struct {
 	fs          disk.FS
 	dir         string
 	segmentSize int64
+	toMend      bool                       // see OpenToMend
 	list        atomic.Pointer[[]*segment] // ascending; replaced under mu
 	bytes       atomic.Int64
 	plainBytes  atomic.Int64
@@ -66,6 +67,8 @@ type Log struct {
 	dropping sync.Mutex // held for a Propose, an Adopt or a Reclaim
 	dropped  atomic.Pointer[dropped]
 	proposed *dropped
+	// copied is what the second file of dropped records has been brought up to.
+	copied *dropped
 
 	rewriting sync.Mutex // held for a Reclaim or a Pack; guards the next two
 	unsettled bool
@@ -111,6 +114,10 @@ type segment struct {
 	skipped atomic.Bool
 	// unread is the error that the disk gave as the file was loaded.
 	unread error
+	// damaged is set once a scan has met damage, and refused once the disk has refused a sector.
+	damaged, refused atomic.Bool
+	// onGap, if set, is given what passOver is.
+	onGap func(span Span, from, to int64) error
 	// compressed, if set, is file. Size and offsets are still those of the plain one.
 	compressed *compressedFile
 
@@ -357,7 +364,11 @@ func (l *Log) Seal() Position {
 	return positionOf(l.lastNumber+1, 0)
 }
 
+// unreadSuffix marks a file that is no longer the log's.
+const unreadSuffix = ".unread"
+
 // Remove deletes some Files from below a position that Seal returned, once the rest are durable.
+// It only renames one that the disk has refused in part, since that error may pass.
 func (l *Log) Remove(files []Extent) error {
 	if err := l.Sync(); err != nil {
 		return err
@@ -370,7 +381,11 @@ func (l *Log) Remove(files []Extent) error {
 	}
 	l.onRemove()
 	for _, s := range leaving {
-		if err := l.fs.Remove(l.path(s)); err != nil {
+		remove := l.fs.Remove
+		if s.refused.Load() {
+			remove = func(path string) error { return l.fs.Rename(path, path+unreadSuffix) }
+		}
+		if err := remove(l.path(s)); err != nil {
 			return err
 		}
 		l.mu.Lock()
@@ -381,7 +396,10 @@ func (l *Log) Remove(files []Extent) error {
 			return err
 		}
 	}
-	return l.fs.SyncDir(l.dir)
+	if err := l.fs.SyncDir(l.dir); err != nil {
+		return err
+	}
+	return l.forgetSpentDrops()
 }
 
 // PlainBytes returns about the Size of all the records in the files.

@@ -40,7 +40,7 @@ func write(t testing.TB, l *Log, sizes ...int) []Record {
 }
 
 func scan(t testing.TB, l *Log) (positions []Position) {
-	must(t, l.Scan(0, func(r Record, _ bool) error {
+	must(t, scanAll(l, func(r Record, _ bool) error {
 		if again, err := l.Reader().Read(r.Position); err != nil || !bytes.Equal(again.Payload, r.Payload) {
 			t.Fatalf("Scan and Read disagree at %v: %v", r.Position, err)
 		}
@@ -133,4 +133,8 @@ func FuzzRecover(f *testing.F) {
 			t.Fatalf("found %v, not ending in %v", found, added.Position)
 		}
 	})
+}
+
+func scanAll(l *Log, fn func(r Record, afterDamage bool) error) error {
+	return l.Scan(everywhere, fn, func(Gap) error { return nil })
 }

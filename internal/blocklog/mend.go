@@ -70,9 +70,24 @@ func (l *Log) UnaidedReader() *Reader { return &Reader{log: l, reused: new([]byt
 
 // noteScan takes the outcome of a scan of a file.
 func (l *Log) noteScan(s *segment, damaged bool, err error) {
-	mender := l.mender.Load()
-	if mender != nil && (damaged || IsUnreadable(err)) && l.segmentAt(s.From) == s {
+	if !damaged && !IsUnreadable(err) || l.segmentAt(s.From) != s {
+		return
+	}
+	s.damaged.Store(true)
+	if mender := l.mender.Load(); mender != nil {
 		(*mender).Suspect(s.From)
+	}
+}
+
+// awaitsMender reports whether only Mend may replace a file. The log cannot tell what its damage has cost.
+func (l *Log) awaitsMender(s *segment) bool { return s.damaged.Load() && l.mender.Load() != nil }
+
+var errAwaitsMender = errors.New("a damaged file must be mended first")
+
+// SuspectDamaged tells the Mender of each file that awaits it.
+func (l *Log) SuspectDamaged() {
+	for _, s := range l.segments() {
+		l.noteScan(s, s.damaged.Load(), nil)
 	}
 }
 
@@ -108,6 +123,9 @@ func (f File) Bytes() int64 {
 
 // Unread reports whether the disk refused a part of the file as the log was opened.
 func (f File) Unread() bool { return f.segment != nil && f.segment.unread != nil }
+
+// Damaged reports whether that is so, or a scan has met damage in the file.
+func (f File) Damaged() bool { return f.segment != nil && f.segment.damaged.Load() }
 
 // ErrReplaced means that a File is no longer the log's.
 var ErrReplaced = errors.New("another file has taken its place")

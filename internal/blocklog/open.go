@@ -16,18 +16,25 @@ import (
 // Open opens or makes the log in dir, with segments of up to a size. Call Recover before Append or Sync.
 func Open(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	l, err := OpenToMend(fs, dir, segmentSize)
-	if err == nil && l.Unread(0) != nil {
-		return nil, errors.Join(l.Unread(0), l.Close())
+	if err != nil {
+		return nil, err
 	}
-	return l, err
+	l.toMend = false
+	for _, s := range l.segments() {
+		if err := l.refusal(s); err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+	}
+	return l, nil
 }
 
-// OpenToMend is Open for a caller that looks at Unread before anything else.
+// OpenToMend is Open for a log whose records can be had elsewhere. A sector that the disk refuses is then damage like any other,
+// where Open, Recover and Scan would give an *UnreadError.
 func OpenToMend(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, onRemove: func() {}, salt: rand.Uint32(), used: map[pack.DictionaryID]bool{}}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, toMend: true, onRemove: func() {}, salt: rand.Uint32(), used: map[pack.DictionaryID]bool{}}
 	l.dictionaries = &dictionaries{fs: fs, dir: dir}
 	l.setSegments(nil)
 	if err := errors.Join(l.loadDropped(), l.openSegments()); err != nil {

@@ -136,18 +136,27 @@ func (l *Log) packFiles(ctx context.Context, inputs []*segment, pace Pace) error
 
 // scanLasting is scanExcept with records that are Packed, and stay valid. It also reports whether it met damage.
 func (l *Log) scanLasting(s *segment, dead []Span, r Span, fn func(r Record, afterDamage bool) error) (damaged bool, err error) {
-	s.skipped.Store(false)
-	defer func() { l.noteScan(s, damaged || s.skipped.Load(), err) }()
-	if s.unread != nil {
-		return false, s.unread
-	} else if s.packed != nil {
-		return l.scanPacked(s, dead, r, Packed, fn)
+	var refused error // by fn, which says nothing of this file
+	take := func(r Record, afterDamage bool) error {
+		if s.packed == nil {
+			r.Payload = slices.Clone(r.Payload)
+		}
+		refused = fn(r, afterDamage)
+		return refused
 	}
-	err = l.scanExcept(s, dead, s.overlap(r), func(r Record, afterDamage bool) error {
-		r.Payload, damaged = slices.Clone(r.Payload), damaged || afterDamage
-		return fn(r, afterDamage)
-	})
-	return damaged, err
+	s.skipped.Store(false)
+	switch {
+	case s.unread != nil:
+		err = s.unread
+	case s.packed != nil:
+		err = l.scanPacked(s, dead, r, Packed, take)
+	default:
+		err = l.scanExcept(s, dead, s.overlap(r), take)
+	}
+	if refused == nil {
+		l.noteScan(s, s.skipped.Load(), err)
+	}
+	return s.skipped.Load(), err
 }
 
 // packedPieces returns the entries of a packed file, as pieces to rewrite.

@@ -121,7 +121,7 @@ func TestAnAppendDoesNotWaitForTheNextDictionaryToBeSaved(t *testing.T) {
 func TestAScanOutlastsThePackingOfItsFile(t *testing.T) {
 	_, l, records := mixedLog(t)
 	n := 0
-	must(t, l.Scan(0, func(Record, bool) error {
+	must(t, scanAll(l, func(Record, bool) error {
 		n++
 		if n == 150 {
 			packAll(t, l)
@@ -221,7 +221,7 @@ func TestADamagedFileIsNotPackedSoARebuildStillSeesTheGap(t *testing.T) {
 	must(t, fs.FlipBit("log/"+l.segments()[1].name, 80_000))
 	packAll(t, l)
 	gaps := 0
-	must(t, l.Scan(0, func(_ Record, afterDamage bool) error {
+	must(t, scanAll(l, func(_ Record, afterDamage bool) error {
 		if afterDamage {
 			gaps++
 		}
@@ -246,7 +246,7 @@ func TestABadPageCostsOnlyTheFramesOnItAndTheErrorSaysWhich(t *testing.T) {
 			clear(spoilt[page:min(page+4096, len(spoilt))])
 			must(t, disk.WriteAtomic(fs, path, spoilt))
 			l, reports := open(t, fs), 0
-			must(t, errors.Join(l.MendHeaders(func(string, Position) { reports++ }), l.MendDictionaries(func(string) { reports++ })))
+			must(t, errors.Join(l.MendHeaders(func(string, Position) { reports++ }), l.MendDictionaries(func(string) { reports++ }), l.MendDropped(func(string) { reports++ })))
 			var lost []Span
 			reader := l.ReusingReader()
 			for _, r := range records {
@@ -260,7 +260,7 @@ func TestABadPageCostsOnlyTheFramesOnItAndTheErrorSaysWhich(t *testing.T) {
 			})
 			wantRecords(t, open(t, fs.Crash(nil)), rest)
 			costs, isLog := len(records)-len(rest), strings.HasSuffix(path, packedSuffix)
-			if costs > 3*40 || costs > 0 && !isLog || costs+reports == 0 && !strings.HasSuffix(path, droppedName) {
+			if costs > 3*40 || costs > 0 && !isLog || costs+reports == 0 {
 				t.Errorf("byte %d of %s costs %d records, with %d reports", page, path, costs, reports)
 			}
 			must(t, open(t, fs.Crash(nil)).MendDictionaries(func(problem string) { t.Error("once mended, ", problem) }))

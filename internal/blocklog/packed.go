@@ -194,30 +194,42 @@ func (s *segment) scanEntries(offset, end int64, lasting bool, fn func(e *entry,
 	return nil
 }
 
-// scanPacked is scanExcept for a packed file, and also reports whether it met damage. Records that are Packed stay valid.
-func (l *Log) scanPacked(s *segment, dead []Span, r Span, detail Detail, fn func(r Record, afterDamage bool) error) (damaged bool, err error) {
+// scanPacked is scanExcept for a packed file. Records that are Packed stay valid.
+func (l *Log) scanPacked(s *segment, dead []Span, r Span, detail Detail, fn func(r Record, afterDamage bool) error) error {
 	first, _ := s.between(r.From)
-	reached, end := first.offset, s.packed.now().EntriesEnd
+	reached, last, end := first.offset, first.position, s.packed.now().EntriesEnd
 	var room []byte
-	err = s.scanEntries(reached, end, detail == Packed, func(e *entry, from, to int64) error {
-		damaged, reached, room = damaged || from > reached, to, room[:0]
+	damaged := false
+	err := s.scanEntries(reached, end, detail == Packed, func(e *entry, from, to int64) error {
+		if from > reached {
+			damaged = true
+			if err := s.passOver(Span{last, e.records[0].Position}, reached, from); err != nil {
+				return err
+			}
+		}
+		reached, last, room = to, e.end(), room[:0]
 		if detail == Packed {
 			room = nil
 		}
 		for i := range e.records {
-			if at := e.records[i].Position; passTo(&dead, at) || !r.has(at) {
+			at := e.records[i].Position
+			if passTo(&dead, at) || !r.has(at) {
 				continue
 			}
 			record, err := e.record(i, detail, l.dictionaries, &room)
 			if errors.Is(err, ErrDamaged) {
-				damaged = true
-			} else if err != nil {
-				return err
-			} else if err := fn(record, damaged); err != nil {
+				damaged, err = true, s.passOver(Span{at, e.records[i].End()}, to, to)
+			} else if err == nil {
+				err = fn(record, damaged)
+			}
+			if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	return damaged || reached < end, err
+	if err == nil && reached < end {
+		return s.passOver(Span{last, s.To}, reached, end)
+	}
+	return err
 }

@@ -139,7 +139,7 @@ func (r *Reader) fill(s *segment, at Position, bytes int) error {
 		*r.reused = slices.Grow((*r.reused)[:0], size)
 		window = (*r.reused)[:size]
 	}
-	n, err := s.file.ReadAt(window, from)
+	n, err := zeroingFile{s.file, &s.refused}.ReadAt(window, from) // a bad sector must not cost its neighbours
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}

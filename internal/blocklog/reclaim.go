@@ -22,6 +22,7 @@ const (
 // Reclaim takes back the room of dropped records, which nobody may be reading.
 // It copies the survivors of one file at a time or, on a disk without room for
 // those, a part of them. sound judges a record that follows damage.
+// With a Mender it passes over a damaged file, so call it again once that is mended.
 func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 	l.rewriting.Lock()
 	defer l.rewriting.Unlock()
@@ -29,6 +30,9 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 	defer l.dropping.Unlock()
 	if l.unsettled {
 		return errUnsettled
+	}
+	if err := l.copyDropped(); err != nil {
+		return err
 	}
 	before := l.dropped.Load()
 	var full error
@@ -42,6 +46,7 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 			err = l.rewrite(ctx, worst, sound)
 		}
 		switch {
+		case errors.Is(err, errAwaitsMender):
 		case disk.IsFull(err):
 			tooLarge[worst], full = true, err
 		case err != nil:
@@ -51,8 +56,8 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 			full = nil
 		}
 	}
-	if d := l.dropped.Load(); d != before {
-		return errors.Join(full, l.writeDropped(droppedName, d))
+	if l.dropped.Load() != before {
+		return errors.Join(full, l.saveDropped())
 	}
 	return full
 }
@@ -73,7 +78,7 @@ func (l *Log) mostWasteful(except map[*segment]bool) (worst *segment) {
 		dead := float64(l.dropped.Load().bytesIn(s.Span))
 		share := dead / float64(max(s.plainSize(), 1))
 		waste, size = waste+dead, size+float64(s.plainSize())
-		if share > worstShare && !except[s] {
+		if share > worstShare && !except[s] && !l.awaitsMender(s) {
 			worst, worstShare = s, share
 		}
 	}
@@ -132,7 +137,7 @@ func (l *Log) withSmallBefore(s *segment, room int64, sizeOf func(*segment) int6
 	all, size := l.segments(), sizeOf(s)
 	last := slices.Index(all, s)
 	first := last
-	for ; first > 0 && all[first-1].kept && !all[first-1].unpackable; first-- {
+	for ; first > 0 && all[first-1].kept && !all[first-1].unpackable && !l.awaitsMender(all[first-1]); first-- {
 		more := sizeOf(all[first-1])
 		if more > 2*size || size+more > min(room, l.targetSize()) {
 			break
@@ -163,6 +168,9 @@ func (l *Log) pieces(s *segment) (pieces []piece, err error) {
 // It stops once the rest would fit at once.
 func (l *Log) rewriteInPieces(ctx context.Context, s *segment, job reclaiming) error {
 	survivors, err := l.pieces(s)
+	if l.noteScan(s, false, err); l.awaitsMender(s) {
+		return errAwaitsMender
+	}
 	for err == nil {
 		var free uint64
 		if free, err = l.fs.Free(l.dir); err != nil {
@@ -200,6 +208,9 @@ func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, job reclai
 				}
 				return add(r)
 			})
+			if l.awaitsMender(s) {
+				return errAwaitsMender
+			}
 		}
 		return err
 	}

@@ -170,7 +170,7 @@ func drop(l *Log, spans []Span) error {
 			add(s)
 		}
 		return nil
-	}, nil)
+	}, nil, 0)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package blocklog
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
 )
@@ -16,8 +18,8 @@ type suspect struct {
 	checksum uint32 // of the bytes as Recover saw them
 }
 
-// Recover cuts off a torn tail and makes the rest durable. Everything below
-// synced is known to be durable and whole. On a full disk the flush is left to
+// Recover cuts off a torn tail and makes the rest durable. It leaves an end that is damaged, for Scan to tell of.
+// Everything below synced is known to be durable and whole. On a full disk the flush is left to
 // the next Sync, so that the log can still be read.
 func (l *Log) Recover(synced Position) error {
 	all := l.segments()
@@ -27,10 +29,26 @@ func (l *Log) Recover(synced Position) error {
 	}
 	s := all[len(all)-1]
 	from, end, err := s.unsynced(synced)
-	if err != nil {
+	damaged := false
+	if err == nil {
+		damaged, err = l.endsInDamage(s, end)
+	}
+	if errors.Is(err, syscall.EIO) {
+		s.markUnread(err)
+	} else if err != nil {
 		return err
 	}
-	if end < s.size.Load() {
+	switch {
+	case s.unread != nil && !l.toMend:
+		return l.refusal(s)
+	case s.unread != nil: // the next record starts a new file
+		l.end = s.end()
+		l.durable.Store(uint64(l.end))
+		return nil
+	case damaged:
+		s.keepEnd()
+		end = s.size.Load()
+	case end < s.size.Load():
 		if err := s.file.Truncate(end); err != nil {
 			return err
 		}
@@ -41,7 +59,7 @@ func (l *Log) Recover(synced Position) error {
 		s.becomePacked()
 	}
 	l.setTail(s)
-	l.sealed = l.end < max(l.dropped.Load().end, synced) || s.packed != nil && (s.packed.finished || s.name != segmentName(s.From.segment()))
+	l.sealed = damaged || l.end < max(l.dropped.Load().end, synced) || s.packed != nil && (s.packed.finished || s.name != segmentName(s.From.segment()))
 	l.suspect = &suspect{from: from, to: end}
 	if l.suspect.checksum, err = s.copyTo(io.Discard, from, end); err != nil {
 		return err
@@ -52,8 +70,16 @@ func (l *Log) Recover(synced Position) error {
 	return nil
 }
 
-func (s *segment) canBeTail() bool {
-	return s.unread == nil && (s.packed != nil || !s.kept && s.compressed == nil)
+func (s *segment) canBeTail() bool { return s.packed != nil || !s.kept && s.compressed == nil }
+
+// endsInDamage reports whether the tail has bytes after its last sound record that no power cut explains.
+func (l *Log) endsInDamage(s *segment, sound int64) (bool, error) {
+	sound = max(sound, int64(segmentHeaderSize))
+	if sound >= s.size.Load() {
+		return false, nil
+	}
+	g, err := l.readGap(s, Span{s.From + Position(sound), s.To}, sound, s.size.Load())
+	return !g.looksTorn(), err
 }
 
 // unsynced returns the offsets between which the tail's sound records from a position on lie.

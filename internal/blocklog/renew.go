@@ -151,7 +151,7 @@ func (l *Log) sample(ctx context.Context, last *segment) (sample, trial []claim.
 		return ctx.Err()
 	}
 	for _, s := range all[first:end] {
-		if _, err := l.scanLasting(s, l.deadIn(s.Span), s.Span, draw); err != nil {
+		if _, err := l.scanLasting(s, l.deadIn(s.Span), s.Span, draw); err != nil && !IsUnreadable(err) {
 			return nil, nil, err
 		}
 	}

@@ -46,5 +46,5 @@ func (l *Log) reclaimFile(ctx context.Context, s *segment, sound func(Record) bo
 	} else if err := l.rewrite(ctx, s, sound); err != nil {
 		return err
 	}
-	return l.writeDropped(droppedName, l.dropped.Load())
+	return l.saveDropped()
 }

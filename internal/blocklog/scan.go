@@ -9,30 +9,60 @@ import (
 	"sync"
 )
 
-// Scan calls fn for each intact record from a position on that is not dropped,
-// passing over damage. The payload is valid during the call only. afterDamage is
+// Scan calls fn for each intact record in a span that is not dropped, and gap for the damage that it passes over.
+// The payload is valid during the call only. afterDamage is
 // true from the first damage to the next sure start of a record: such a record
 // could be part of another's body, so its signature is not to be taken on trust.
-func (l *Log) Scan(from Position, fn func(r Record, afterDamage bool) error) error {
+func (l *Log) Scan(span Span, fn func(r Record, afterDamage bool) error, gap func(Gap) error) error {
 	onward := func(r Record, afterDamage bool) error {
-		from = r.End()
+		span.From = r.End()
 		return fn(r, afterDamage)
 	}
 	for {
 		all := l.segments()
-		i := slices.IndexFunc(all, func(s *segment) bool { return s.To > from })
-		if i < 0 {
+		i := slices.IndexFunc(all, func(s *segment) bool { return s.To > span.From })
+		if i < 0 || span.From >= span.To {
 			return nil
 		}
 		s := all[i]
-		err := l.scanLive(s, Span{from, s.To}, onward)
+		err := l.scanLive(l.watched(s, span, gap), span, onward)
 		if (err == nil || errors.Is(err, fs.ErrClosed)) && l.segmentAt(s.From) != s {
 			continue // another file has taken its place
 		} else if err != nil {
 			return err
 		}
-		from = s.To
+		span.From = s.To
 	}
+}
+
+// watched returns a view of a file whose scans tell of each gap that reaches into a span, and may have had a record that is not dropped.
+func (l *Log) watched(s *segment, within Span, gap func(Gap) error) *segment {
+	view := s.pastErrors()
+	view.onGap = func(span Span, from, to int64) error {
+		shared := span.overlap(within)
+		if shared.From >= shared.To || l.segmentAt(s.From) != s {
+			return nil
+		}
+		s.damaged.Store(true)
+		if l.dropped.Load().bytesIn(shared) == int64(shared.To-shared.From) {
+			return nil
+		}
+		g, err := l.readGap(view, span, from, to)
+		if g.Unread = l.refusal(s); err != nil || g.Unread != nil && !l.toMend {
+			return errors.Join(err, g.Unread)
+		}
+		return gap(g)
+	}
+	return view
+}
+
+// passOver is told of the bytes between two offsets that a scan could not read, and the positions between which they lie.
+func (s *segment) passOver(span Span, from, to int64) error {
+	s.skipped.Store(true)
+	if s.onGap == nil {
+		return nil
+	}
+	return s.onGap(span, from, to)
 }
 
 // scanLive is Scan for one file, within a range. It parses no dropped part of a numbered segment.
@@ -57,8 +87,7 @@ func passTo(spans *[]Span, at Position) bool {
 // scanExcept goes over a range of the file, but for some spans within that.
 func (l *Log) scanExcept(s *segment, dead []Span, r Span, fn func(r Record, afterDamage bool) error) error {
 	if s.packed != nil {
-		_, err := l.scanPacked(s, dead, r, Unpacked, fn)
-		return err
+		return l.scanPacked(s, dead, r, Unpacked, fn)
 	} else if s.kept {
 		from, _ := s.block(r.From)
 		return s.scanFile(from, s.entriesEnd, func(record Record, _ int64, afterDamage bool) error {
@@ -143,6 +172,11 @@ func (w *window) scan(offset, end int64, fn func(r Record, offset int64, afterDa
 	if s.kept {
 		prefix = positionSize
 	}
+	// The last sound record ended at this offset and position.
+	reached, last := offset, s.From
+	if !s.kept {
+		last += Position(offset)
+	}
 	afterDamage := false
 	for offset+int64(prefix+recordHeaderSize) < end {
 		b, err := w.peek(offset, prefix+recordHeaderSize, end)
@@ -152,7 +186,7 @@ func (w *window) scan(offset, end int64, fn func(r Record, offset int64, afterDa
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			return nil
+			break
 		} else if err != nil {
 			return err
 		}
@@ -161,15 +195,25 @@ func (w *window) scan(offset, end int64, fn func(r Record, offset int64, afterDa
 			at = Position(binary.LittleEndian.Uint64(b))
 		}
 		if r, ok := parseRecord(b[prefix:], at); ok && at >= s.From && at < s.To {
-			if err := fn(r, offset, afterDamage); err != nil {
+			if offset > reached {
+				afterDamage, err = true, s.passOver(Span{last, at}, reached, offset)
+			}
+			if err == nil {
+				err = fn(r, offset, afterDamage)
+			}
+			if err != nil {
 				return err
 			}
 			step = prefix + r.Size()
-		} else if !afterDamage {
-			afterDamage = true
-			s.skipped.Store(true)
+			reached, last = offset+int64(step), r.End()
 		}
 		offset += int64(step)
 	}
-	return nil
+	switch {
+	case reached >= end:
+		return nil
+	case !s.kept && end < s.size.Load():
+		return s.passOver(Span{last, s.From + Position(end)}, reached, end)
+	}
+	return s.passOver(Span{last, s.To}, reached, end)
 }

@@ -3,6 +3,7 @@ package blocklog
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
@@ -10,8 +11,11 @@ import (
 
 const sectorBytes = 4 << 10
 
-// zeroingFile reads a sector that the disk refuses as zeros, which no checksum passes.
-type zeroingFile struct{ disk.File }
+// zeroingFile reads a sector that the disk refuses as zeros, which no checksum passes, and then sets refused.
+type zeroingFile struct {
+	disk.File
+	refused *atomic.Bool
+}
 
 func (f zeroingFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
@@ -24,6 +28,7 @@ func (f zeroingFile) ReadAt(p []byte, offset int64) (int, error) {
 		read, err := f.File.ReadAt(sector, at)
 		if errors.Is(err, syscall.EIO) {
 			clear(sector)
+			f.refused.Store(true)
 		} else if err != nil {
 			return n + read, err
 		}
@@ -32,13 +37,15 @@ func (f zeroingFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, nil
 }
 
-// pastErrors returns a file that is not being appended to, as read through a zeroingFile.
+// pastErrors returns a view of a file as it is now, read through a zeroingFile.
 func (s *segment) pastErrors() *segment {
-	view := &segment{Span: s.Span, name: s.name, file: zeroingFile{s.file}, packed: s.packed, kept: s.kept, fences: s.fences, entriesEnd: s.entriesEnd}
+	view := &segment{Span: s.Span, name: s.name, file: zeroingFile{s.file, &s.refused}, packed: s.packed, kept: s.kept, fences: s.fences, entriesEnd: s.entriesEnd}
 	view.size.Store(s.size.Load())
 	if s.compressed != nil {
 		view.compressed = new(*s.compressed)
-		view.compressed.File, view.file = zeroingFile{s.compressed.File}, view.compressed
+		view.compressed.File, view.file = zeroingFile{s.compressed.File, &s.refused}, view.compressed
+	} else if s.unread != nil && !s.kept {
+		_ = view.loadUnread() // its kind was a guess, and the error may have passed. The scan meets any other.
 	}
 	return view
 }
@@ -51,20 +58,44 @@ func (s *segment) loadPastErrors() error {
 	if !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	s.unread, s.unpackable, s.file, s.fences = err, true, zeroingFile{file}, nil
+	s.markUnread(err)
+	s.file, s.fences = zeroingFile{file, &s.refused}, nil
 	if s.packed != nil {
 		s.becomePacked()
 	}
-	return s.load()
+	return s.loadUnread()
 }
 
-// Unread returns the error of any file that ends beyond a position, and that OpenToMend could not read. Records that no index
-// knows may lie there, so the log is then of no use.
-func (l *Log) Unread(beyond Position) (err error) {
-	for _, s := range l.segments() {
-		if s.To > beyond && s.unread != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", l.path(s), s.unread))
-		}
-	}
+func (s *segment) markUnread(err error) {
+	s.unread, s.unpackable = err, true
+	s.refused.Store(true)
+	s.damaged.Store(true)
+}
+
+// loadUnread is load for a file whose entries may go on beyond the last that can be read.
+func (s *segment) loadUnread() error {
+	err := s.load()
+	s.keepEnd()
 	return err
+}
+
+// keepEnd counts whatever follows the last sound entry of a packed file among its entries, so that scans meet it and no trailer covers it.
+func (s *segment) keepEnd() {
+	if s.packed != nil && !s.packed.finished {
+		s.packed.EntriesEnd = s.size.Load()
+	}
+}
+
+// UnreadError means that the disk refuses a part of a file.
+type UnreadError struct{ Path string }
+
+func (e *UnreadError) Error() string { return fmt.Sprintf("%s: %v", e.Path, syscall.EIO) }
+func (e *UnreadError) Unwrap() error { return syscall.EIO }
+
+// refusal returns an *UnreadError if the disk has refused a part of a file, and otherwise nil.
+func (l *Log) refusal(s *segment) error {
+	if !s.refused.Load() {
+		return nil
+	}
+	return &UnreadError{l.path(s)}
 }

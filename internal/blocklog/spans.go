@@ -11,6 +11,9 @@ import (
 // Span is whole records, from a position up to another.
 type Span struct{ From, To Position }
 
+// Onward returns the span from a position on.
+func Onward(from Position) Span { return Span{from, everywhere.To} }
+
 func (s Span) has(at Position) bool { return at >= s.From && at < s.To }
 
 func (s Span) overlap(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }

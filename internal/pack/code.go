@@ -66,15 +66,8 @@ func split(spare []Code, frame []byte, d *Dictionary) ([]Code, error) {
 		room = claim.MaxPayload
 	}
 	for i := range count {
-		size, n := binary.Uvarint(rest)
-		length, m := binary.Uvarint(rest[max(n, 0):])
-		start := n + m + int(length%2)
-		end := start + int(length/2) + signatureSize
-		if n <= 0 || m <= 0 || size > room || length/2 > size || end > len(rest) {
-			return nil, ErrMalformed
-		}
-		leans := uint8(length%2) * rest[n+m]
-		if int(leans) > i {
+		size, start, end, leans := measure(rest, room)
+		if end == 0 || int(leans) > i {
 			return nil, ErrMalformed
 		}
 		codes, rest, room = append(codes, Code{d, rest[start:end], &frame[0], int32(size), uint8(i), leans}), rest[end:], room-size
@@ -83,6 +76,18 @@ func split(spare []Code, frame []byte, d *Dictionary) ([]Code, error) {
 		return nil, ErrMalformed
 	}
 	return codes, nil
+}
+
+// measure reads the sizes of the block at the start of b, whose code and signature lie from start to end. end is 0 if they are malformed.
+func measure(b []byte, room uint64) (size uint64, start, end int, leans uint8) {
+	size, n := binary.Uvarint(b)
+	length, m := binary.Uvarint(b[max(n, 0):])
+	start = n + m + int(length%2)
+	end = start + int(length/2) + signatureSize
+	if n <= 0 || m <= 0 || size > room || length/2 > size || end > len(b) {
+		return 0, 0, 0, 0
+	}
+	return size, start, end, uint8(length%2) * b[n+m]
 }
 
 // Decode fills in block i of a frame and those that it leans on, but for any that has a payload. It appends their payloads to room.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -22,9 +21,8 @@ const undoFile = "undo"
 func (s *Store) takeBackHidden(ctx context.Context) error {
 	o := &s.options
 	path := filepath.Join(o.Dir, undoFile)
-	_, err := disk.ReadFile(o.FS, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if names, err := o.FS.List(o.Dir); err != nil || !slices.Contains(names, undoFile) {
+		return err
 	}
 	o.Log.Info("taking back the claims that an earlier release dropped within a policy's grace")
 	if err := s.acceptDropped(ctx); err != nil {

@@ -16,7 +16,10 @@ import (
 //
 // Invariant: the manifest has LeftOut from before the index passes over such a record until every one has been taken again.
 
-var errPurgedMeanwhile = errors.New("the pool was purged while the log was being read")
+var (
+	errPurgedMeanwhile  = errors.New("the pool was purged while the log was being read")
+	errDroppedMeanwhile = errors.New("claims were dropped while the log was being read")
+)
 
 // LeftOut returns 0 if no record is left out, and otherwise about how many are.
 func (s *Store) LeftOut() uint64 { return s.leftOut.Load() }
@@ -51,7 +54,11 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	var left uint64
 	old, lacked := map[claim.ID]bool{}, []claim.ID(nil)
 	bytes, atStart := 0, s.LeftOut()
+	dropped := s.log.Tally()
 	ingest := func() error {
+		if s.now().ledger.Dropped != dropped { // so a record that is not held may be one that has expired
+			return errDroppedMeanwhile
+		}
 		results, err := s.Ingest(blocks, IngestOptions{RefuseMissing: true})
 		for _, r := range results {
 			switch {
@@ -98,5 +105,6 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 		}
 	}
 	s.leftOut.Store(left)
+	s.mendLeftovers()
 	return nil
 }

@@ -39,7 +39,7 @@ func (s *Store) scrubEvery(ctx context.Context, tick, rest time.Duration) {
 	}
 }
 
-// scrubPass reads the pool, the dictionaries, every record, and then the whole index. It starts at a random
+// scrubPass reads the pool, the list of dropped records, the dictionaries, every record, and then the whole index. It starts at a random
 // claim, so that a node that restarts often still covers its whole log.
 func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	unpaced := scrubBytes
@@ -54,7 +54,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 		return err
 	}
 	mended := func(problem string) { s.options.Log.Warn("repairing the store", "problem", problem) }
-	if err := s.log.MendDictionaries(mended); err != nil && !disk.IsUnwritable(err) {
+	if err := errors.Join(s.log.MendDropped(mended), s.log.MendDictionaries(mended)); err != nil && !disk.IsUnwritable(err) {
 		return err
 	}
 	extent := s.now().ledger.Extent // once, since a later snapshot may hold more claims than this one has had

@@ -23,7 +23,7 @@ import (
 //
 // Invariant: the manifest lists the missing ancestors from before such a record leaves the pool until its LeftOut stands for them.
 
-// mostStranded bounds that list. Any one that comes has the whole log read again, and the latest are the last that a restore brings.
+// mostStranded bounds that list. Any one that comes has the whole log read again. While it is full, the log is asked about the rest.
 const mostStranded = 1024
 
 type stranded struct {
@@ -49,7 +49,7 @@ func (s *Store) ExpireStranded(ctx context.Context) {
 		return
 	}
 	defer s.stranded.busy.Release(1)
-	err := errors.Join(s.shedStranded(ctx), s.recallStranded())
+	err := errors.Join(s.shedStranded(ctx), s.recallStranded(), s.recallUnlisted(ctx))
 	if err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnwritable) {
 		s.options.Log.Warn("old claims that descend from a damaged one are still pending", "cause", err)
 	}
@@ -187,6 +187,20 @@ func (s *Store) recallStranded() error {
 		return err
 	}
 	return s.setStrandedAncestors(missing)
+}
+
+// recallUnlisted is recallStranded for the ancestors that the list has no room for.
+func (s *Store) recallUnlisted(ctx context.Context) error {
+	if len(s.manifest.Record().Stranded) < mostStranded {
+		return nil
+	}
+	return s.eachStray(ctx, func(blocklog.Span) {}, func(l ledger.State, stray *ledger.Held) error {
+		missing, err := l.Missing(append(slices.Clip(stray.Parents), stray.ID))
+		if err != nil || !slices.Equal(missing, []claim.ID{stray.ID}) || s.pool.Holds(&stray.ID) {
+			return err
+		}
+		return s.leaveOut()
+	})
 }
 
 // strand is addStrandedAncestors for old records that were left out of the pool.

@@ -34,7 +34,7 @@ func TestAnUpgradeThatIsCutShortStillFindsItsPlace(t *testing.T) {
 			manifest = binary.LittleEndian.AppendUint32(manifest, crc32.Checksum(manifest, crc32.MakeTable(crc32.Castagnoli)))
 			must(t, disk.WriteAtomic(fs, filepath.Join("data", indexDir, "manifest"), manifest))
 			if damaged {
-				must(t, flipLastBit(fs, fileOf(fs, logDir, 0.9)))
+				spoil(t, fs, logDir, w.claims[len(w.claims)-1])
 			}
 
 			cuts := make(chan *disktest.FS, 1000)

@@ -28,28 +28,40 @@ var errOtherLog = fmt.Errorf("%w: it was made from another log", ErrInconsistent
 
 // Survey reads every held claim in a span of the log. It returns the positions of all, and those that are lost.
 func (s State) Survey(span blocklog.Span) (positions []blocklog.Position, lost []Loss, err error) {
-	start, err := s.MarkBefore(span.From)
-	if err != nil {
-		return nil, nil, err
-	}
 	records := s.log.UnaidedReader()
-	for seq := s.Next(start.Claims); seq < s.Head.Claims; seq = s.Next(seq + 1) {
-		p, err := s.place(seq)
-		if err != nil || p.position >= span.To {
-			return positions, lost, err
-		}
+	err = s.eachPlace(span, func(seq uint64, p place) error {
 		positions = append(positions, p.position)
 		record, err := records.ReadSized(p.position, int(p.size))
-		switch {
-		case blocklog.IsUnreadable(err):
+		if blocklog.IsUnreadable(err) {
 			lost = append(lost, Loss{seq, p})
-		case err != nil:
-			return nil, nil, err
-		case record.Stamp != p.stamp:
-			return nil, nil, errOtherLog
+			return nil
+		} else if err == nil && record.Stamp != p.stamp {
+			return errOtherLog
 		}
+		return err
+	})
+	return positions, lost, err
+}
+
+// PositionsIn returns those of the held claims in a span of the log, in order.
+func (s State) PositionsIn(span blocklog.Span) (positions []blocklog.Position, err error) {
+	err = s.eachPlace(span, func(_ uint64, p place) error {
+		positions = append(positions, p.position)
+		return nil
+	})
+	return positions, err
+}
+
+func (s State) eachPlace(span blocklog.Span, fn func(seq uint64, p place) error) error {
+	start, err := s.MarkBefore(span.From)
+	for seq := s.Next(start.Claims); seq < s.Head.Claims && err == nil; seq = s.Next(seq + 1) {
+		var p place
+		if p, err = s.place(seq); err != nil || p.position >= span.To {
+			break
+		}
+		err = fn(seq, p)
 	}
-	return positions, lost, nil
+	return err
 }
 
 // CheckLog returns ErrInconsistent if the index was made from another log. It reads the last claim of each file, and all of

@@ -143,3 +143,49 @@ func (p *Pool) move(slots []Slot, from blocklog.Span) (rest []Slot, err error) {
 	}
 	return slots, nil
 }
+
+// Forget does for a restart what Compact does, and needs next to no room: it has the log list the records of all the blocks that have
+// left the pool as dropped. syncAccepted is as in Compact.
+func (p *Pool) Forget(syncAccepted func() error) error {
+	p.compacting.Lock()
+	defer p.compacting.Unlock()
+	p.appending.Lock()
+	files := p.files(^blocklog.Position(0), func(string) bool { return true })
+	var dead []blocklog.Span
+	for i := range files {
+		dead = p.appendDead(dead, &files[i])
+	}
+	p.appending.Unlock()
+	if err := syncAccepted(); err != nil {
+		return err
+	}
+	_, err := p.log.Propose(func(add func(blocklog.Span)) error {
+		for _, span := range dead {
+			add(span)
+		}
+		return nil
+	}, nil, 0)
+	if err != nil {
+		return err
+	}
+	return p.log.Adopt()
+}
+
+// appendDead appends the spans around a file's live blocks.
+func (p *Pool) appendDead(dead []blocklog.Span, f *file) []blocklog.Span {
+	var live []blocklog.Span
+	for _, slot := range f.slots {
+		if e := p.entryAt(slot); e.position != 0 {
+			live = append(live, blocklog.Span{From: e.position, To: e.position + blocklog.Position(e.size) + blocklog.RecordOverhead})
+		}
+	}
+	slices.SortFunc(live, func(a, b blocklog.Span) int { return cmp.Compare(a.From, b.From) })
+	from, end := f.From, f.From+blocklog.Position(f.Bytes)
+	for _, span := range append(live, blocklog.Span{From: end, To: end}) {
+		if span.From > from {
+			dead = append(dead, blocklog.Span{From: from, To: span.From})
+		}
+		from = span.To
+	}
+	return dead
+}

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"cmp"
+
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -30,7 +32,7 @@ func FirstSeq(log *blocklog.Log, found *manifest.Found) uint64 {
 	if log.Serial() == 0 {
 		return 0
 	}
-	return found.Dropped()
+	return cmp.Or(log.Tally(), found.Dropped()) // earlier releases kept no tally
 }
 
 // logLacks reports whether any claim that was flushed has gone, other than by a drop.
@@ -47,7 +49,7 @@ func logLacks(l ledger.State, log *blocklog.Log, f *manifest.Flushed) (bool, err
 	if l.Base == 0 {
 		return true, nil
 	}
-	// A rebuild has closed the gaps that drops left, and may have counted a drop that never reached the log.
+	// A rebuild has closed the gaps that drops left, and without a tally may have counted a drop that never reached the log.
 	// Either can only raise the seq at an offset, where a loss lowers it.
 	now, err := l.MarkBefore(end)
 	return now.Claims < p.Claims || end > log.EndAtDrop() && now.Stamp != p.Stamp, err

@@ -20,10 +20,14 @@ type Survey struct {
 	Signed func(claim.Block) bool
 	// Report is told of damage to what was flushed. A power cut may tear the rest, which was never acknowledged.
 	Report func(problem string)
-	// NoteLoss is told of damage to a log whose length no manifest has. Once the index has passed it, nothing else would show it.
+	// NoteLoss is told of damage to a part of the log that no manifest counts. Once the index has passed it, nothing else would show it.
 	NoteLoss func()
 
-	findings Findings
+	findings      Findings
+	lostUncounted bool // NoteLoss has been told
+	// The last gap that was reported ended here.
+	reportedIn *blocklog.Log
+	reportedTo blocklog.Position
 }
 
 // Findings is the outcome of a Survey.
@@ -42,33 +46,56 @@ func (s *Survey) ReadPool(fn func(blocklog.Record) error) error {
 		s.findings.PoolHasGap, s.findings.PoolLost = true, true
 		s.Report(manifest.ErrPoolLost.Error())
 	}
-	return Scan(s.Pool, 0, s.Signed, func(problem string, at blocklog.Position) {
+	return Scan(s.Pool, blocklog.Onward(0), s.Signed, func(g blocklog.Gap) error {
 		s.findings.PoolHasGap = true
-		if s.reportIfFlushed(s.Pool, problem, at) {
+		if f := s.Found.Outer.Flushed; f == nil || uint64(g.From) < f.Pool.To || !g.Torn() {
 			s.findings.PoolLost = true
+			s.reportGap(s.Pool, g)
 		}
+		return nil
 	}, fn)
 }
 
-// MendHeaders writes the damaged headers of both logs again.
+// MendHeaders writes the damaged headers of both logs again, and their lists of dropped records.
 func (s *Survey) MendHeaders() (err error) {
+	f := s.Found.Outer.Flushed
 	for _, log := range []*blocklog.Log{s.Log, s.Pool} {
-		err = errors.Join(err, log.MendHeaders(func(problem string, at blocklog.Position) { s.reportIfFlushed(log, problem, at) }))
+		err = errors.Join(err, log.MendDropped(s.Report), log.MendHeaders(func(problem string, at blocklog.Position) {
+			if f == nil || log == s.Log && uint64(at) < f.Log.End || log == s.Pool && uint64(at) < f.Pool.To {
+				s.Report(problem)
+			}
+		}))
 	}
 	return err
 }
 
-// ReadLog calls fn for each sound record of the log from a position on.
-func (s *Survey) ReadLog(from blocklog.Position, fn func(blocklog.Record) error) error {
-	return Scan(s.Log, from, s.Signed, func(problem string, at blocklog.Position) {
-		if !s.reportIfFlushed(s.Log, problem, at) || s.findings.LogDamaged {
-			return
-		}
-		s.findings.LogDamaged = true
-		if s.Found.Outer.Flushed == nil {
-			s.NoteLoss()
-		}
+// ReadLog is Scan of the log beyond a position, up to which it is indexed.
+func (s *Survey) ReadLog(indexed blocklog.Position, gap func(blocklog.Gap) error, fn func(blocklog.Record) error) error {
+	return Scan(s.Log, blocklog.Onward(indexed), s.Signed, func(g blocklog.Gap) error {
+		s.judgeGap(g, indexed)
+		return gap(g)
 	}, fn)
+}
+
+// judgeGap leaves it to Finish to count what is missing of all that the manifest knows to have been flushed. After a power cut
+// that is a second behind, so beyond it any gap is a loss unless it has the shape of a torn write.
+func (s *Survey) judgeGap(g blocklog.Gap, indexed blocklog.Position) {
+	if g.Last && g.From < indexed && g.Unread == nil {
+		return // the index knows what lay there
+	}
+	noted, lost := true, true
+	if f := s.Found.Outer.Flushed; f != nil {
+		known := max(indexed, blocklog.Position(f.Log.End))
+		noted, lost = g.From < known, g.To > known && !g.Torn() && (g.From >= known || !g.Last || g.Unread != nil)
+	}
+	if noted || lost {
+		s.findings.LogDamaged = true
+		s.reportGap(s.Log, g)
+	}
+	if lost && !s.lostUncounted {
+		s.lostUncounted = true
+		s.NoteLoss()
+	}
 }
 
 // Finish compares the ledger of the whole log with each copy of the manifest.
@@ -78,33 +105,38 @@ func (s *Survey) Finish(l ledger.State, pending uint64) (Findings, error) {
 	f.Claims, f.Pending = l.Head.Claims, pending
 	f.LacksInner, innerErr = logLacks(l, s.Log, s.Found.Inner.Flushed)
 	f.LacksOuter, outerErr = logLacks(l, s.Log, s.Found.Outer.Flushed)
+	f.LacksOuter = f.LacksOuter || s.lostUncounted && s.Found.Outer.Flushed != nil
 	return f, errors.Join(innerErr, outerErr)
 }
 
-func (s *Survey) reportIfFlushed(log *blocklog.Log, problem string, at blocklog.Position) (flushed bool) {
-	f := s.Found.Outer.Flushed
-	flushed = f == nil || log == s.Log && uint64(at) < f.Log.End || log == s.Pool && uint64(at) < f.Pool.To
-	if flushed {
-		s.Report(problem)
+// reportGap tells once of gaps that touch.
+func (s *Survey) reportGap(log *blocklog.Log, g blocklog.Gap) {
+	switch {
+	case log == s.reportedIn && g.From == s.reportedTo:
+	case g.Unread != nil:
+		s.Report(fmt.Sprintf("%s is damaged from %v: %v", log.Dir(), g.From, g.Unread))
+	default:
+		s.Report(fmt.Sprintf("%s is damaged from %v", log.Dir(), g.From))
 	}
-	return flushed
+	s.reportedIn, s.reportedTo = log, g.To
 }
 
-// Scan calls fn for each sound record of a log from a position on, and reports each gap with where it starts. A record that
-// follows damage must be signed, since it may be text that only looks like one. The payload is valid during the call only.
-func Scan(
-	log *blocklog.Log, from blocklog.Position, signed func(claim.Block) bool,
-	report func(problem string, at blocklog.Position), fn func(blocklog.Record) error,
-) error {
-	return log.Scan(from, func(r blocklog.Record, afterDamage bool) error {
-		if afterDamage && r.Position != from {
-			report(fmt.Sprintf("%s is damaged before %v", log.Dir(), r.Position), max(from, r.Position.FileStart()))
-		}
-		from = r.End()
+// Scan calls fn for each sound record in a span of a log, and gap for the damage. A record that follows damage must be signed,
+// since it may be text that only looks like one. What is salvaged from a gap comes with no position. The payload is valid during the call only.
+func Scan(log *blocklog.Log, span blocklog.Span, signed func(claim.Block) bool, gap func(blocklog.Gap) error, fn func(blocklog.Record) error) error {
+	return log.Scan(span, func(r blocklog.Record, afterDamage bool) error {
 		if afterDamage && !signed(r.Block) {
-			report(fmt.Sprintf("%s has a record after the damage that fails its checks: %v", log.Dir(), r.Position), r.Position)
 			return nil
 		}
 		return fn(r)
+	}, func(g blocklog.Gap) error {
+		if err := gap(g); err != nil {
+			return err
+		}
+		blocks, err := g.Salvage(signed)
+		for i := 0; i < len(blocks) && err == nil; i++ {
+			err = fn(blocklog.Record{Block: blocks[i]})
+		}
+		return err
 	})
 }

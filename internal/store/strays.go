@@ -1,0 +1,140 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/recovery"
+)
+
+// A stray is a record of the log that the ledger does not point to. A replay leaves one where a claim is there twice, or lacks
+// an ancestor and so will be appended again. A drop must take a claim's strays with it, or a rebuild would bring it back.
+//
+// Invariant: the manifest says where a stray may lie before any index that has passed over it is committed.
+type strays struct {
+	mu sync.Mutex
+	// spans covers them all, in order, with about one for each file. unsaved is set while the manifest lacks any.
+	spans   []blocklog.Span
+	unsaved bool
+	// spare has, in order, those whose claims are known to have had another record. The next drop takes them.
+	spare []blocklog.Span
+}
+
+// add covers one more span.
+func (all *strays) add(span blocklog.Span) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.spans, all.unsaved = covering(all.spans, span), true
+}
+
+// covering widens the span that begins in the same segment as another, or else inserts that.
+func covering(spans []blocklog.Span, span blocklog.Span) []blocklog.Span {
+	i, found := slices.BinarySearchFunc(spans, span, func(a, b blocklog.Span) int { return cmp.Compare(a.From.FileStart(), b.From.FileStart()) })
+	if !found {
+		return slices.Insert(spans, i, span)
+	}
+	spans[i] = blocklog.Span{From: min(spans[i].From, span.From), To: max(spans[i].To, span.To)}
+	return spans
+}
+
+func (all *strays) now() (spans, spare []blocklog.Span) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.Clone(all.spans), all.spare
+}
+
+// recallStrays comes before the replay. An earlier release noted only that damage had left some, somewhere.
+func (s *Store) recallStrays() {
+	r := s.manifest.Record()
+	for _, span := range r.Strays {
+		s.strays.spans = append(s.strays.spans, blocklog.Span{From: blocklog.Position(span[0]), To: blocklog.Position(span[1])})
+	}
+	if r.Orphaned && !r.StraysListed {
+		for _, file := range s.log.Files() {
+			s.strays.add(file.Span)
+		}
+	}
+}
+
+// saveStrays comes before each commit of the index.
+func (s *Store) saveStrays() error {
+	all := &s.strays
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r := s.manifest.Record(); !all.unsaved && (r.StraysListed || !r.Orphaned) {
+		return nil
+	}
+	var list [][2]uint64
+	for _, span := range all.spans {
+		list = append(list, [2]uint64{uint64(span.From), uint64(span.To)})
+	}
+	err := s.manifest.Update(func(r *manifest.Record) { r.Strays, r.StraysListed = list, true })
+	all.unsaved = err != nil
+	return s.health.judgeWrite(err)
+}
+
+// eachStray calls fn for each, in order, and gap for the damage among them. It reads nothing in a store that has none.
+func (s *Store) eachStray(ctx context.Context, gap func(blocklog.Span), fn func(ledger.State, *ledger.Held) error) error {
+	spans, _ := s.strays.now()
+	var reached blocklog.Position
+	for _, span := range spans {
+		span.From, reached = max(span.From, reached), max(span.To, reached)
+		err := s.readLedger(func(l ledger.Reader) error {
+			indexed, err := l.PositionsIn(span)
+			if err != nil {
+				return err
+			}
+			return recovery.Scan(s.log, span, s.checker.isSigned, func(g blocklog.Gap) error {
+				gap(g.Span)
+				return nil
+			}, func(r blocklog.Record) (err error) {
+				if _, found := slices.BinarySearch(indexed, r.Position); found || r.Position == 0 || ctx.Err() != nil {
+					return ctx.Err()
+				}
+				stray := ledger.Held{Record: r}
+				if stray.Claim, stray.ID, err = claim.DecodeInPlace(r.Payload); err != nil {
+					return err
+				}
+				return fn(l.State, &stray)
+			})
+		})
+		if err != nil && !isUnread(err) { // the mender has that file, and it holds up no other
+			return err
+		} else if err != nil {
+			gap(span)
+		}
+	}
+	return nil
+}
+
+// findSpareStrays comes before each drop, while the ledger still has the claims that are to go.
+func (s *Store) findSpareStrays(ctx context.Context) error {
+	var spans, spare []blocklog.Span
+	cover := func(span blocklog.Span) { spans = covering(spans, span) }
+	before, known := s.strays.now()
+	err := s.eachStray(ctx, cover, func(l ledger.State, stray *ledger.Held) error {
+		span := blocklog.Span{From: stray.Record.Position, To: stray.Record.End()}
+		cover(span)
+		for len(known) > 0 && known[0].From < span.From {
+			known = known[1:]
+		}
+		_, held, err := l.SeqOf(&stray.ID)
+		if held || len(known) > 0 && known[0] == span {
+			spare = append(spare, span)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.strays.mu.Lock()
+	defer s.strays.mu.Unlock()
+	s.strays.spans, s.strays.spare, s.strays.unsaved = spans, spare, s.strays.unsaved || !slices.Equal(spans, before)
+	return nil
+}
