@@ -3,13 +3,9 @@
 package lab
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -113,13 +109,7 @@ func (l *Lab) OneCopyClaims(node int) (claims float64) {
 	l.t.Helper()
 	ctx, cancel := context.WithTimeout(l.t.Context(), Patience)
 	defer cancel()
-	reply, err := l.Nodes[node].As(0).Raw(ctx, http.MethodGet, "/metrics", nil)
+	claims, err := l.Nodes[node].As(0).Metric(ctx, "echomem_one_copy_claims")
 	l.must(err)
-	for lines := bufio.NewScanner(bytes.NewReader(reply.Body)); lines.Scan(); {
-		if _, err := fmt.Sscanf(lines.Text(), "echomem_one_copy_claims %g", &claims); err == nil {
-			return claims
-		}
-	}
-	l.t.Fatalf("no gauge of claims with one copy in %v", reply)
-	return 0
+	return claims
 }

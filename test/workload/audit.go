@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,19 +60,38 @@ func (r *Run) Audit(audit Audit) {
 			agreement.Statuses = r.awaitAgreement(nodes, settled, history.Now(), audit.Patience).Statuses
 		}
 		r.attempt, agreement.Before = agreement.Attempt, history.Now()
+		accepted := acceptedSoFar(nodes, agreement.Statuses)
 		r.listAll(nodes, audit)
-		if agreement.Attempt == maxAudits || !collected(agreement.Statuses, Statuses(context.Background(), nodes, 0)) {
+		overtaken := func() bool {
+			return collected(agreement.Statuses, Statuses(context.Background(), nodes, 0)) || !slices.Equal(accepted, acceptedSoFar(nodes, agreement.Statuses))
+		}
+		if r.feeds.drain(func() bool { return agreement.Attempt == maxAudits || !overtaken() }) {
 			break
 		}
 	}
 	r.recorder.Record(agreement)
-	r.feeds.drain()
+}
+
+// acceptedSoFar returns how many claims each node with a horizon has ever accepted, or 0 if it does not say.
+// Nothing else shows that one has dropped claims and taken the same ones back.
+func acceptedSoFar(nodes []httpapi.Node, statuses []httpapi.Status) []float64 {
+	ctx, cancel := context.WithTimeout(context.Background(), auditTimeout)
+	defer cancel()
+	accepted := make([]float64, len(nodes))
+	var asked sync.WaitGroup
+	for i, node := range nodes {
+		if statuses[i].Horizon != "" {
+			asked.Go(func() { accepted[i], _ = node.As(0).Metric(ctx, "echomem_accepted_claims_total") })
+		}
+	}
+	asked.Wait()
+	return accepted
 }
 
 // collected reports whether a node with a horizon has moved it, or holds less than it did.
 func collected(before, after []httpapi.Status) bool {
 	return !slices.EqualFunc(before, after, func(a, b httpapi.Status) bool {
-		return b.Horizon == "" || a.Horizon == b.Horizon && a.Claims <= b.Claims && a.Pending <= b.Pending
+		return b.Horizon == "" || a.Horizon == b.Horizon && a.FarHorizon == b.FarHorizon && a.Claims <= b.Claims && a.Pending <= b.Pending
 	})
 }
 

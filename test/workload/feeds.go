@@ -21,6 +21,8 @@ type feeds struct {
 	followers sync.WaitGroup
 	streams   atomic.Int64
 	lastHeard atomic.Int64 // a history.Time: the latest event or new connection
+	// recording is locked while no event may be recorded.
+	recording sync.RWMutex
 }
 
 func followFeeds(fed, watched []httpapi.Node, resolves, links bool, recorder *history.Recorder) *feeds {
@@ -50,15 +52,30 @@ func (f *feeds) follow(ctx context.Context, follower *follower) {
 	})
 }
 
-// drain stops following once all feeds have been silent for a while.
-func (f *feeds) drain() {
+// drain waits until all feeds have been silent for a while. It then stops following if mayEnd says so, and reports whether it has.
+// What they have recorded in that case is all from before mayEnd was called.
+func (f *feeds) drain(mayEnd func() bool) bool {
 	for give := time.Now().Add(auditTimeout); time.Now().Before(give); time.Sleep(100 * time.Millisecond) {
 		if history.Now().Sub(history.Time(f.lastHeard.Load())) > 1500*time.Millisecond {
 			break
 		}
 	}
+	f.recording.Lock()
+	if !mayEnd() {
+		f.recording.Unlock()
+		return false
+	}
 	f.stop()
+	f.recording.Unlock()
 	f.followers.Wait()
+	return true
+}
+
+// ended waits for a drain that is deciding, and reports whether the following is over.
+func (f *feeds) ended(ctx context.Context) bool {
+	f.recording.RLock()
+	defer f.recording.RUnlock()
+	return ctx.Err() != nil
 }
 
 // follower is one stream of one node.
@@ -98,7 +115,7 @@ func (f *follower) connect(ctx context.Context) {
 		data, err := stream.Next()
 		f.lastID, seen = stream.LastID, history.Now()
 		item := history.FeedItem{Seen: seen}
-		if err != nil || decodeItem(data, &item) != nil {
+		if f.ended(ctx) || err != nil || decodeItem(data, &item) != nil {
 			f.feed.Drained = ctx.Err() != nil
 			f.flush()
 			return
