@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -183,42 +182,32 @@ func TestACopyBringsNoExpiredClaimBack(t *testing.T) {
 func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		var l *lab.Lab
-		var keeper int
+		const home, keeper = 0, 4
+		l := lab.Up(t, lab.Plan{Nodes: 5})
+		others := l.All()[:keeper]
+		awaitWhole(l)
 		var relay httpapi.Claim
-		eventually(t, "a keeper to get the claim alone", func() bool { // before its link is found dead
-			if l != nil { // the last try may have reshaped its trees
-				l.Kill(l.All()...)
-				l.Heal()
-			}
-			l = lab.Up(t, lab.Plan{Nodes: 5})
-			awaitWhole(l)
-			var leaves []int
-			keeper, leaves = secondRootAndLeaves(t, l)
-			if len(leaves) < 2 {
-				return false
-			}
-			home := leaves[0]
-			l.Cut("the keeper hears one node", func(from, to int) bool { return from == keeper || to == keeper && from != home })
-			var parent httpapi.Claim
-			agentOf(t, l, leaves[1], 0).try(http.MethodPost, "/v1/claims", dated(observation("parent"), 100*time.Hour), &parent)
-			answers := func(node int, id string, code int) bool {
-				for end := time.Now().Add(2 * time.Second); id != "" && time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
-					if codeOf(t, l, node, id) == code {
-						return true
-					}
-				}
-				return false
-			}
-			return answers(home, parent.ID, http.StatusOK) &&
-				agentOf(t, l, home, 0).try(http.MethodPost, "/v1/claims", dated(relayOf(parent.ID), 99*time.Hour), &relay).Code == http.StatusCreated &&
-				answers(keeper, relay.ID, http.StatusAccepted)
+		stores := func(r httpapi.Request, reply *httpapi.Claim) bool {
+			return agentOf(t, l, home, 0).try(http.MethodPost, "/v1/claims", r, reply).Code == http.StatusCreated
+		}
+		l.Split(home, keeper)
+		young := dated(observation("young"), 0)
+		eventually(t, "a link for second copies", func() bool { return stores(young, new(httpapi.Claim)) })
+		// That link outlasts those of the trees, since nothing is asked on it.
+		l.Split(keeper)
+		eventually(t, "the trees to part", func() bool { return !isUplink(l, home, keeper) && !isUplink(l, keeper, home) })
+		l.AwaitReady(others...)
+		parent := agentOf(t, l, 1, 0).publish(dated(observation("parent"), 100*time.Hour))
+		l.AwaitAgreed(others...)
+		l.Cut("one node is heard by the keeper alone", func(from, to int) bool { return from == keeper || (from == home) != (to == keeper) })
+		request := dated(relayOf(parent.ID), 99*time.Hour)
+		eventually(t, "the keeper to get the claim alone", func() bool {
+			return !stores(request, &relay) && codeOf(t, l, keeper, relay.ID) == http.StatusAccepted
 		})
 		l.Kill(keeper)
 		l.Heal()
-		others := slices.Delete(l.All(), keeper, keeper+1)
 		l.AwaitReady(others...)
-		agentOf(t, l, others[0], 0).publish(observation("young"))
+		eventually(t, "the claim to be stored", func() bool { return stores(request, &relay) })
 		l.Administer(others[0], "retain", "--claims", "1", "--step", "24h", "--grace", "1s", "--yes")
 		awaitExpired(t, l, relay.ID, others...)
 		for range 2 {
@@ -230,15 +219,9 @@ func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
 	})
 }
 
-// secondRootAndLeaves returns a node that is another's second uplink, and those that are nobody's uplink.
-func secondRootAndLeaves(t *testing.T, l *lab.Lab) (root int, leaves []int) {
-	leaves = l.All()
-	for node := range l.Nodes {
-		s := get[httpapi.Status](agentOf(t, l, node, 0), "/v1/status")
-		root = max(root, slices.IndexFunc(l.Nodes, func(n httpapi.Node) bool { return n.Name == s.SecondUplink }))
-		leaves = slices.DeleteFunc(leaves, func(i int) bool { return l.Nodes[i].Name == s.Uplink || l.Nodes[i].Name == s.SecondUplink })
-	}
-	return root, leaves
+func isUplink(l *lab.Lab, node, of int) bool {
+	s, name := l.Status(of), l.Nodes[node].Name
+	return s.Uplink == name || s.SecondUplink == name
 }
 
 // The claim's node loses its disk, and is back before the holder of the only copy, which has slept through the cut.
