@@ -45,7 +45,7 @@ func TestASecondCopyDespiteItsHolder(t *testing.T) {
 		"frozen": (*node).pause,
 		"killed": (*node).kill,
 		"full":   func(n *node) { n.store.full = true },
-		"slow":   func(n *node) { n.slowness = time.Second },
+		"slow":   func(n *node) { n.thawsAt = n.w.now + time.Second },
 		"silent": func(n *node) { n.tamper = neverConfirms },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -163,7 +163,7 @@ func TestASpareThatIsNoLongerNeededIsDropped(t *testing.T) {
 	n, spares := w.all[15], 0
 	copyLinks := func() (count int) {
 		for _, e := range n.ends {
-			if e.purpose == wire.Copy {
+			if e.purpose == wire.Copy && !e.admitted { // it may itself be a root's spare
 				count++
 			}
 		}
