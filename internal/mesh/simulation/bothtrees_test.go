@@ -28,6 +28,13 @@ func (w *world) rootsHide(also func(wire.Message) wire.Message) {
 
 func unchanged(message wire.Message) wire.Message { return message }
 
+func feignHeal(message wire.Message) wire.Message {
+	if stream, ok := message.(*wire.Stream); ok && stream.Heartbeat != nil {
+		stream.Heartbeat.Healing = time.Hour
+	}
+	return message
+}
+
 func TestAuditsExposeRootsThatHideClaims(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 6})
@@ -39,16 +46,25 @@ func TestAuditsExposeRootsThatHideClaims(t *testing.T) {
 	w.within(45*time.Second, "agreed", w.agreeOn(1))
 }
 
-// A random audit would mostly pick a node that is down.
 func TestAnAuditOfTheUplinkFindsWhatItHides(t *testing.T) {
 	t.Parallel()
+	auditTheUplink(t, unchanged, func(root *node) int32 { return root.publish() })
+}
+
+func TestAnUplinkThatFeignsAHealIsAuditedToo(t *testing.T) {
+	t.Parallel()
+	auditTheUplink(t, feignHeal, func(root *node) int32 { return root.w.batch(root, 1)[0] }) // no receipt gives it away
+}
+
+// auditTheUplink has a lab in which a random audit would mostly pick a node that cannot be dialled.
+func auditTheUplink(t *testing.T, lie func(wire.Message) wire.Message, newClaim func(root *node) int32) {
 	w := running(t, setup{nodes: 40})
-	w.rootsHide(unchanged)
+	w.rootsHide(lie)
 	w.unlisted = map[int]bool{}
 	for _, n := range w.all {
 		w.unlisted[n.rank] = !n.lies
 	}
-	c := w.all[0].publish()
+	c := newClaim(w.all[0])
 	w.within(45*time.Second, "spread", func() error {
 		return unless(!slices.ContainsFunc(w.all[1:11], func(n *node) bool { return !n.store.holds(c) }))
 	})
@@ -58,12 +74,7 @@ func TestRootsCannotStopAuditsByFeigningAHeal(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 6})
 	w.run(10 * time.Second)
-	w.rootsHide(func(message wire.Message) wire.Message {
-		if stream, ok := message.(*wire.Stream); ok && stream.Heartbeat != nil {
-			stream.Heartbeat.Healing = time.Hour
-		}
-		return message
-	})
+	w.rootsHide(feignHeal)
 	w.run(time.Second)
 	w.all[1].publish()
 	w.within(60*time.Second, "agreed", w.agreeAmong(len(w.claims), isHonest))
