@@ -33,14 +33,14 @@ func TestANewRootNamesWhatItPulledBeforeItLed(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 30})
 	root, heir, named := w.all[0], w.all[1], false
-	c := w.newClaim(root, nil)
+	c, other := w.newClaim(root, nil), w.newClaim(root, nil) // one alone would be sent whole
 	heir.tamper = func(message wire.Message) wire.Message {
 		stream, is := message.(*wire.Stream)
 		isWave := is && stream.Heartbeat != nil && stream.Heartbeat.Next > 0
 		named = named || isWave && slices.Contains(stream.Before, wire.KeyOf(w.claims[c].id))
 		return message
 	}
-	_, err := heir.store.Ingest([]claim.Block{w.claims[c].block}, store.IngestOptions{Source: root.process})
+	_, err := heir.store.Ingest([]claim.Block{w.claims[c].block, w.claims[other].block}, store.IngestOptions{Source: root.process})
 	w.must(err)
 	root.kill()
 	w.all[w.nodes-1].pause()

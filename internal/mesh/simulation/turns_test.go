@@ -126,6 +126,21 @@ func TestFourNodesEachServeOne(t *testing.T) {
 	atMost(t, "heals in which one node served two", uneven, 3)
 }
 
+// However young they are, the trees must not carry them as well.
+func TestWhatANodeTookAloneIsOnlyPulled(t *testing.T) {
+	t.Parallel()
+	const claims = 3000
+	w := running(t, setup{nodes: 2})
+	alone, other := w.all[0], w.all[1]
+	other.kill()
+	w.run(time.Second)
+	w.batch(alone, claims)
+	other.start()
+	w.converge(time.Second)
+	w.run(time.Second)
+	atMost(t, "blocks received", other.blocksReceived, claims)
+}
+
 func TestOneNodesBacklogReachesAllSoon(t *testing.T) {
 	t.Parallel()
 	const claims = 30_000

@@ -38,7 +38,7 @@ type entry struct {
 	// askedAt is when a neighbour was last asked for it.
 	askedAt time.Duration
 	state   state
-	// pulled is set if a pull has brought it, here or below. Down is the trees whose waves have, and up those in which a child has.
+	// pulled is set if a pull has brought it among others, here or below. Down is the trees whose waves have, and up those in which a child has.
 	// Sent is those in which a wave of this node's making has named it, and echoed those in which its name will do.
 	pulled                 bool
 	down, up, sent, echoed trees
