@@ -17,7 +17,7 @@ import (
 const (
 	// Lease is how long a hold outlasts its last renewal, and word of its end goes on being told.
 	Lease = 30 * time.Second
-	// most bounds the holds that are known at once.
+	// most bounds the holds that are known at once, and the stretches that are remembered.
 	most = 16
 )
 
@@ -37,15 +37,24 @@ type Table struct {
 	links    *links.Table
 	announce func()
 	holds    []*hold
+	// restored is shared, and so is replaced and never changed. One more stretch has begun at from while it is open.
+	restored *[][2]uint64
+	from     uint64
+	open     bool
 }
 
 // New returns a Table that calls announce when its heartbeats would say something new.
-func New(t *links.Table, announce func()) *Table { return &Table{links: t, announce: announce} }
+func New(t *links.Table, announce func()) *Table {
+	return &Table{links: t, announce: announce, restored: new([][2]uint64)}
+}
 
 // Held reports whether this node may have a part of a restore.
 func (t *Table) Held() bool {
 	return t.find(func(h *hold) bool { return !h.ended }) != nil
 }
+
+// Restored returns the latest stretches of the log that came while this node was Held, each from one position up to another.
+func (t *Table) Restored() *[][2]uint64 { return t.restored }
 
 // Set places or renews the hold of a named restore, or else ends it. One that is run again takes over the hold of its name.
 func (t *Table) Set(name string, held bool) {
@@ -84,6 +93,9 @@ func (t *Table) add(h *hold) *hold {
 	if len(t.holds) == most {
 		oldest := max(0, slices.IndexFunc(t.holds, func(h *hold) bool { return h.ended }))
 		t.holds = slices.Delete(t.holds, oldest, oldest+1)
+	}
+	if !t.open {
+		t.from, t.open = t.links.Store.Head(), true
 	}
 	t.holds = append(t.holds, h)
 	t.announce()
@@ -149,4 +161,12 @@ func (t *Table) Synced(heartbeat links.Heard) {
 // Advance forgets those that have lapsed, unless this node is still pulling what one may have brought.
 func (t *Table) Advance() {
 	t.holds = slices.DeleteFunc(t.holds, func(h *hold) bool { return t.links.Due(h.until) && (h.ended || !t.links.Conditions.Pulling) })
+	if !t.open || t.Held() {
+		return
+	}
+	t.open = false
+	if to := t.links.Store.Head(); to > t.from {
+		earlier := *t.restored
+		t.restored = new(append(slices.Clone(earlier[max(0, len(earlier)+1-most):]), [2]uint64{t.from, to}))
+	}
 }

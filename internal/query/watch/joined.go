@@ -24,8 +24,8 @@ func (w *Watch) shiftOf(old, v *query.View) *shift {
 	switch w.at.scan {
 	case scanOfRecords:
 		s.before = v.JoiningAt(w.at.Claims, v.AsOf(w.at.before))
-	case scanOfRoots:
-		s.before = v.JoiningAt(w.at.Claims-1, v.AsOf(w.at.records))
+	case scanOfRoots, scanOfRestore:
+		s.before = v.JoiningAt(w.at.claimsBefore(), v.AsOf(w.at.records))
 	case scanOfDrop:
 		s.before = old.Joining()
 	}

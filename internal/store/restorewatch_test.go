@@ -1,0 +1,40 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+func TestAWatchTellsOnlyWhatAWholeRestoreHasChanged(t *testing.T) {
+	for _, joined := range []bool{false, true} {
+		w := newWorld(t, 1, 4)
+		s, q := w.open(disktest.New()), WatchQuery{Threshold: Threshold{MinCount: 1, Open: true, Joined: joined}}
+		fixed, stays := w.observe(0, "fixed"), w.observe(0, "stays")
+		ingest(t, s, fixed, stays)
+		watch, err := s.Watch(q, "")
+		must(t, err)
+		eventsOf(t, watch)
+		old, from := w.observe(0, "old"), s.Head()
+		ingest(t, s, old, w.observe(0, "open"), w.link(0, "old", "other"), w.link(1, "old", "other"), w.link(2, "old", "other"), w.resolve(1, old), w.resolve(1, fixed))
+		restored, later := [][2]uint64{{from, s.Head()}}, w.observe(0, "later")
+		ingest(t, s, later, w.resolve(1, later))
+
+		var told []string
+		for last := watch.Position(); ; { // each event's id must resume
+			watch, err = s.Watch(q, last)
+			must(t, err)
+			watch.LeapOver(restored)
+			events := eventsOf(t, watch)
+			if len(events) == 0 {
+				break
+			}
+			told, last = append(told, fmt.Sprint(events[0].Finding.Subject, " ", !events[0].Fell)), events[0].EventID
+		}
+		if want := []string{"open true", "fixed false", "later true", "later false"}; !slices.Equal(told, want) {
+			t.Errorf("joined: %t: it told %q, for %q", joined, told, want)
+		}
+	}
+}
