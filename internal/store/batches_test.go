@@ -55,7 +55,7 @@ func TestCheckingAheadChangesNothingAndSparesNoCheck(t *testing.T) {
 	early, late, forged := w.observe(0, "early"), w.observe(0, "late"), w.observe(1, "forged")
 	blocks := blocksOf(early, late, forged)
 	blocks[2].Signature = early.block.Signature
-	checked := s.Verify(blocks)
+	checked, _ := s.Verify(blocks)
 	if held := s.Stats().Claims; held != 0 {
 		t.Fatalf("Check accepted %d claims", held)
 	}

@@ -181,7 +181,13 @@ func (s *memStore) RecentIDs(dst []claim.ID, from, to uint64) []claim.ID {
 	return dst
 }
 
-func (*memStore) Verify([]claim.Block) *store.Checked { return nil }
+func (s *memStore) Verify(blocks []claim.Block) (*store.Checked, []store.Result) {
+	results := make([]store.Result, len(blocks))
+	for i, b := range blocks {
+		results[i].ID = s.claim(int32(binary.BigEndian.Uint32(b.Payload))).id
+	}
+	return nil, results
+}
 
 func (s *memStore) Held(ids []claim.ID) ([]store.Status, error) {
 	held := make([]store.Status, len(ids))
