@@ -14,7 +14,10 @@ Seconds of random load sometimes never met a planted bug: in CI it held no relay
 
 The last two have a scenario of their own, which waits for the far horizon. Every other bug had 41 or more.
 
-Not fixed: on starved cores, `none-in-total` once had 441 violations of the watches' promise. Two cuts ran after the audit's lists, while the watches were draining.
-A replay with the far horizon at its furthest still has 363: the watches' last reports are compared with lists from before the cuts. The audit should probably let the streams go quiet before it asks whether a cut overtook it.
+On starved cores, `none-in-total` once had 441 violations of the watches' promise. Two cuts ran after the audit's lists, while the watches were draining.
+A replay with the far horizon at its furthest still has 363: the watches' last reports are compared with lists from before the cuts.
+
+The audit now lets the streams go quiet first, and only then asks whether a cut has overtaken it. The streams record nothing while it asks, so all that they have recorded is from before the answer. A move of the far horizon counts as a cut too.
+The checker is unchanged. `TestAnAuditThatACutOvertakesIsMadeAgain` fails on the old order.
 
 Topic: Tests

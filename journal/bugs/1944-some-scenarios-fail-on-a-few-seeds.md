@@ -17,3 +17,38 @@ But together they fail about one seed in four, so a change that shifts all of th
 | `AFloodOfAFastLab` | 21083, on build B | 65.55 ms of work waited, against 65. |
 
 Seeds are those of build A, unless stated. Only the two with a cause above were traced, and no fix was tried. The case is in `test/open/long`.
+
+## The causes
+
+A later model replayed these seeds on build A with a log of every frame and pull, and [swept new seeds](../measurements/the-simulation-traced.md), which found more scenarios.
+
+Faults of the product:
+
+| Scenario | Cause | Fix | Test that fails without it |
+| --- | --- | --- | --- |
+| `RootsCannotStopAudits` | A heal put off every other audit, and the rest all went to random peers. | The audit that was put off is made with the next, of the uplink if the node is level with it. | `AnUplinkThatFeignsAHealIsAuditedToo` |
+| `OneNodesBacklogReachesAllSoon` | A node that rejoins sent the last 2 s of its log as live claims, however many. No window limits a node that is alone. The trees queued 5 s of work, and watermarks lapsed. | More than a full wave of those is left for the pulls, which fetch them anyway. | `WhatANodeTookAloneIsOnlyPulled` |
+| `ASlowRootOfACrowdedLab` | When a late first wave came at last, the second root only named claims that it had held for a wave and a grace. Nodes that lacked them waited another grace. | It sends those whole. | This scenario, on 6 seeds of 30 |
+| `NodesThatAnswerAfterARaggedStart` | A pull overtook the publish, so the root only named the claim. | A claim that is pulled alone is sent whole. | `ALoneClaimThatIsPulledSpreadsAtOnce` |
+| The same | The second root repeated a new claim to one new child, the first root, which took that for a wave to all. | It repeats only what the first tree has had a grace to bring. | This scenario, on 2 seeds of 100 |
+| `AnOverloadDuringASplit` | A small pull used up the 800 ms in which a node asks only for a peer that serves no other. Two then shared a peer while another was free, and took 13 s and not 11. | That time does not count, until a large backlog has been seen. | None. This scenario used all of its limit on 1 seed of 30, and now at most 73%. |
+| `TwoDistantSitesKeepUp` | Each packet that was sent again counted against the uplink, so children kept moving. | A heartbeat that was made in time may come 250 ms later. | `AnUplinkIsNotLeftForPacketsThatAreSentAgain` |
+
+These cost a few blocks that come twice, and an audit more in each 30 s of a heal. An uplink whose link is only a little slow is left later. No message changed.
+
+Faults of the tests, whose limits are as they were:
+
+| Scenario | What was wrong | Now |
+| --- | --- | --- |
+| `ALabThatStuttersDoesNotFlap` | It summed the lifetime changes of the nodes that were awake, before and after, and those were different nodes. Of its "24", about 2 were real. | It counts paused nodes too. |
+| `ASecondCopyDespiteItsHolder` | The slow holder's delay was drawn from 0 to 1 s. It once answered in 35 ms, and was rightly asked again. | Its disk stops for the whole second. |
+| `ASpareThatIsNoLongerNeededIsDropped` | It counted a link that a root had dialled, for which this node was the spare. | It counts the node's own. |
+| `OnlyYoungClaimsCrossToALaterCut` | The simulated store's `Verify` gave no ids, so an inner node passed on an expired claim that a real one holds back. We first blamed the claim's date, wrongly. | It gives them. The claim is dated a microsecond before the horizon. |
+
+## Still open
+
+**`ALabWhoseQueuesAreInItsSockets`**, on about 1 seed in 30. Flow control holds the lab at what the first root can do. The second root has the same processor and more repeats, so it drifts behind, until its own watermarks lapse.
+We guessed that its lag was hidden from flow control, and had it report the age of its watermarks. That changed nothing in nine seeds: it already reports 1 to 3 s, and the worse tree is capped on purpose, so that one slow root slows only itself.
+What is left to try is to have such a root shed its keeper's work.
+
+**`AFloodOfAFastLab`** was not traced. It passed on 30 new seeds with over a tenth to spare.
