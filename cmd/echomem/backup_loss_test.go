@@ -2,11 +2,14 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -104,23 +107,54 @@ func TestNoDropCutsAcrossASnapshot(t *testing.T) {
 }
 
 func TestARunThatIsOvertakenEachTimeEndsWithTheNewestSnapshot(t *testing.T) {
-	b := newBackedUp(t)
-	b.observe(1, year(2020))
-	var overtaking sync.Mutex
-	overtaken := 0
-	b.before.Store(new(func(path string) {
-		if path == "/v1/backup/bookmarks" && overtaking.TryLock() {
-			defer overtaking.Unlock()
-			if overtaken++; overtaken <= 2 { // a third would wait
-				b.observe(1, year(2021))
-				b.add()
+	for passes, options := range map[int]backup.AddOptions{2: plainRun, 3: repairRun} {
+		t.Run("", func(t *testing.T) {
+			b := newBackedUp(t)
+			b.observe(1, year(2020))
+			b.add()
+			marks, _ := filepath.Glob(filepath.Join(b.dir, "lab-*"))
+			inUse, err := os.Open(marks[0]) // as by yet another run
+			must(t, err)
+			defer func() { must(t, inUse.Close()) }()
+			must(t, syscall.Flock(int(inUse.Fd()), syscall.LOCK_SH))
+			var overtaking sync.Mutex
+			passed := 0
+			b.before.Store(new(func(path string) {
+				if path == "/v1/backup/bookmarks" && overtaking.TryLock() {
+					defer overtaking.Unlock()
+					if passed++; passed <= 2 { // a third would wait
+						b.observe(1, year(2021))
+						b.add()
+					}
+				}
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), scriptWait)
+			defer cancel()
+			added, err := b.sound().Add(ctx, b.node, options)
+			if overtaking.Lock(); err != nil || added.Number != 4 || added.Claims != 3 || passed != passes {
+				t.Fatalf("in %d passes it added %+v: %v", passed, added, err)
 			}
-		}
-	}))
-	if added, err := b.sound().Add(t.Context(), b.node, repairRun); err != nil || added.Number != 3 || added.Claims != 3 {
-		t.Fatalf("it added %+v: %v", added, err)
+			b.expectWholeRestore(b.sound(), true)
+		})
 	}
-	b.expectWholeRestore(b.sound(), true)
+}
+
+func TestEachRunFailsAfterALossOfRecords(t *testing.T) {
+	b := newBackedUp(t)
+	folder, image := filepath.Dir(b.dataDir()), filepath.Join(t.TempDir(), "image")
+	b.restartAfter(func() { must(t, exec.Command("cp", "-a", folder, image).Run()) }, "--assume-ready")
+	must(t, cluster.WaitReady(t.Context(), b.processes...))
+	b.retain("--all")
+	b.add()
+	b.restartAfter(func() { must(t, errors.Join(os.RemoveAll(folder), os.Rename(image, folder))) }, "--assume-ready")
+	for range 2 {
+		if !b.add().LostRecords {
+			t.Error("a run passed")
+		}
+	}
+	if b.restore(b.sound(), true); b.add().LostRecords {
+		t.Error("a run failed after the restore")
+	}
 }
 
 func TestARepairedBackupIsSoundAgain(t *testing.T) {

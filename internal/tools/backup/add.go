@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A run goes on from the new snapshot if another has ended first. In the last of mostTries the others wait for it.
+	// A run goes on from the new snapshot if another has ended first. In the last of mostTries, no other can.
 	mostTries = 3
 	// It compares again, up to mostPasses in all, if claims expired meanwhile or the node may be a moment behind the last run's.
 	// The rests before those double from firstRest.
@@ -40,6 +40,8 @@ type Added struct {
 	Lost bool `json:"lost"`
 	// MayHaveExpired is set if all of those are from before its horizon.
 	MayHaveExpired bool `json:"may_have_expired,omitzero"`
+	// LostRecords is set if it lacks records that the authority had issued by then.
+	LostRecords bool `json:"lost_records,omitzero"`
 	// Outdated is set if the node's release places no bookmarks.
 	Outdated bool `json:"-"`
 }
@@ -57,7 +59,7 @@ func (f *Folder) Add(ctx context.Context, node *client.Client, o AddOptions) (ad
 	return added, err
 }
 
-func (r *run) add(ctx context.Context, alone bool) (Added, error) {
+func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	f := r.folder
 	start, err := r.asked.StartBackup(ctx)
 	if err != nil {
@@ -66,11 +68,19 @@ func (r *run) add(ctx context.Context, alone bool) (Added, error) {
 	if err := f.claimFor(start.Lab); err != nil {
 		return Added{}, err
 	}
-	unlock, err := f.lock(ctx, alone)
+	unlock, err := f.lock(ctx, false)
 	if err != nil {
 		return Added{}, err
 	}
 	defer unlock()
+	takeTurn := sync.OnceValues(func() (func(), error) { return f.takeTurn(ctx) })
+	if last {
+		endTurn, err := takeTurn()
+		if err != nil {
+			return Added{}, err
+		}
+		defer endTurn()
+	}
 	earlier, err := f.list(snapshots)
 	if err != nil {
 		return Added{}, err
@@ -79,14 +89,23 @@ func (r *run) add(ctx context.Context, alone bool) (Added, error) {
 	if s.Lab != "" && s.Lab != start.Lab {
 		return Added{}, errOtherLab
 	}
-	s.Version, s.Lab = snapshotVersion, start.Lab
-	r.packing, _ = f.dictionary(s.Packing, nil) // another will do
-	if err = r.settle(ctx, &s); err == nil && r.Repair {
+	// Whichever run ended first in the second try had begun after this one. So its snapshot will do, and runs never queue up.
+	if willDo := last && !r.Repair && !r.AssumeExpired && s.Since != 0 && s.Root.Lacking == 0; !willDo {
+		s.Version, s.Lab = snapshotVersion, start.Lab
+		r.packing, _ = f.dictionary(s.Packing, nil) // another will do
+		err = r.settle(ctx, &s)
+	}
+	if err == nil && r.Repair {
 		err = f.mendCopies(ctx)
 	}
 	if err != nil {
 		return Added{}, err
 	}
+	endTurn, err := takeTurn()
+	if err != nil {
+		return Added{}, err
+	}
+	defer endTurn()
 	file, err := f.commit(&s, earlier)
 	if err != nil {
 		return Added{}, err
@@ -94,7 +113,7 @@ func (r *run) add(ctx context.Context, alone bool) (Added, error) {
 	lost := s.Root.Lacking > 0
 	return Added{
 		Snapshot: describe(file, &s), New: r.fetched, Bytes: f.written,
-		Lost: lost, MayHaveExpired: lost && !r.lacksYoung.Load(), Outdated: r.outdated,
+		Lost: lost, MayHaveExpired: lost && !r.lacksYoung.Load(), LostRecords: s.LacksRecords, Outdated: r.outdated,
 	}, nil
 }
 
@@ -103,7 +122,7 @@ func (r *run) settle(ctx context.Context, s *snapshot) error {
 	last := *s
 	for pass := 1; ; pass++ {
 		err := r.pass(ctx, s)
-		lags := s.Root.Lacking > last.Root.Lacking && s.Node != last.Node && !r.behind
+		lags := (s.Root.Lacking > last.Root.Lacking || s.LacksRecords && !last.LacksRecords) && s.Node != last.Node && !r.behind
 		if err != nil || pass == mostPasses || s.Steady && !lags {
 			return err
 		} else if lags && pause.For(ctx, firstRest<<(pass-1)) != nil {
@@ -134,7 +153,7 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 		return err
 	}
 	if r.Repair || !bytes.Equal(s.RecordsDigest, start.Records) {
-		if s.Records, err = r.addRecords(ctx, s.Records); err != nil {
+		if err := r.addRecords(ctx, s); err != nil {
 			return err
 		}
 	}

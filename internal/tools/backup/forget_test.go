@@ -15,6 +15,7 @@ func TestAWrongClockNeitherStopsNorHurriesForgetting(t *testing.T) {
 	}{
 		"one run was ahead":     {[][2]time.Duration{{-90, -90}, {3650, -85}, {-80, -80}, {-60, -60}, {-1, -1}}, 3, false},
 		"so was its lab":        {[][2]time.Duration{{-90, -90}, {3650, 3650}, {-80, -80}, {-60, -60}, {-1, -1}}, 3, false},
+		"it was behind":         {[][2]time.Duration{{-62, -2}, {-61, -1}, {0, 0}}, 0, false},
 		"this machine is ahead": {[][2]time.Duration{{-102, -102}, {-101, -101}, {-1, -100}}, 0, true},
 	} {
 		folder, now := NewFolder(t.TempDir(), func(file string, cause error) { t.Error(file, cause) }), time.Now()

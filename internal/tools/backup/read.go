@@ -27,7 +27,7 @@ var (
 
 // openPlain opens a plain file, and returns its size. It does not wait for a pipe's writer.
 func openPlain(path string, mode int) (*os.File, int64, error) {
-	file, err := os.OpenFile(path, mode|unix.O_NONBLOCK, 0)
+	file, err := os.OpenFile(path, mode|unix.O_NONBLOCK, 0o600)
 	if err != nil {
 		return nil, 0, err
 	}
