@@ -46,7 +46,7 @@ func (r *run) bookmark(ctx context.Context, s *snapshot, held []client.Bookmark)
 		r.outdated = true
 	case err != nil:
 		return err
-	case s.Root.Lacking == 0:
+	case s.Root.Lacking == 0, r.proven && r.behind:
 		s.Bookmarks = []client.Bookmark{placed}
 	case len(unproven) > 0: // or no bookmark stands for what the node lacks
 		s.Bookmarks = append(unproven, placed)
