@@ -160,7 +160,7 @@ func TestACopyBringsNoExpiredClaimBack(t *testing.T) {
 				agentOf(t, l, 3, 0).publishAs(httpapi.Local, relayOf(parent.ID)) // which keeps it
 				expired := agentOf(t, l, 0, 0).publishAs(httpapi.Pending, dated(relayOf(parent.ID), 99*time.Hour))
 				l.Stop(3)
-				daily(l, 5*time.Second)
+				retain(l, time.Hour, "--claims", "1", "--step", "24h", "--now") // so that both halves cut, after 5 s
 				l.Split(0, 3)
 				l.Start(3)
 				l.Await("at the cut", func(s httpapi.Status) bool { return s.Horizon != "" }, l.All()...)

@@ -29,12 +29,12 @@ func strand(t *testing.T) (l *lab.Lab, parent httpapi.Block, relay httpapi.Claim
 	content, err := os.ReadFile(segments[0])
 	must(t, errors.Join(err, os.WriteFile(segments[0], bytes.ReplaceAll(content, parent.Signature[:8], []byte("damaged.")), 0o600)))
 	must(t, os.RemoveAll(filepath.Join(l.DataDir(1), "index")))
-	retain(l, time.Second, "--claims", "1", "--at-least", "1s", "--now")
+	retain(l, time.Hour, "--claims", "1", "--at-least", "1s", "--now") // which lets one node of two drop, for its grace
 	eventually(t, "the relay to expire", func() bool {
 		a.try(http.MethodPost, "/v1/claims", observation(time.Now().String()), nil)
 		return a.try(http.MethodGet, "/v1/claims/"+relay.ID, nil, nil).Code == http.StatusGone
 	})
-	retain(l, time.Hour)
+	retain(l, time.Hour, "--at-least", "0s")
 	later := a.export()[0]
 	l.Stop(0)
 	l.Start(1)

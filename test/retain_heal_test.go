@@ -27,7 +27,7 @@ func TestWhatTheOtherSideHasCollectedAndKeptIsCovered(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
 		l := lab.Up(t, lab.Plan{Nodes: 4})
-		l.Retain(history.Policy{Claims: 10, Step: time.Second, KeepCount: 2}, 0)
+		retain(l, time.Hour, "--claims", "10", "--at-least", "0s", "--now") // or half a lab would make no cut
 		l.AwaitAgreed(l.All()...)
 		l.Split(2, 3)
 		confirmed := agentOf(t, l, 2, 0).publish(observation("confirmed"))

@@ -192,7 +192,7 @@ func (in *frameImport) startWindow() {
 			return err
 		}
 		defer pass.Leave()
-		results, err := in.Collector.Restore(func() ([]store.Result, error) {
+		results, err := in.Collector.Restore(in.call.caller(), func() ([]store.Result, error) {
 			ticket := in.stream.Submit(blocks, store.IngestOptions{Copy: true, RefuseMissing: true, Frames: unpacked})
 			submitted()
 			return ticket.Wait()

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
@@ -55,15 +57,58 @@ func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy c
 	if err := CheckBound(policy.Bound, registry.View().Level()); err != nil {
 		return Change{}, err
 	}
-	record, err := a.authority.Amend(registry.Policy(), identity.Retention{
+	present, given := registry.Policy(), identity.Retention{
 		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace,
 		KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
 		Bound:     identity.Bound{Total: uint64(policy.Total), Witnesses: uint32(min(uint64(policy.Witnesses), math.MaxUint32)), Reach: policy.Reach},
-	}, unset)
+	}
+	record, err := a.authority.Amend(present, given, unset)
 	if err != nil {
 		return Change{}, err
 	}
-	return a.send(ctx, record)
+	change, err := a.send(ctx, record)
+	signed := given.Over(present.Retention, unset)
+	change.Tightened = present.KeepsMoreThan(signed) && !signed.KeepsMoreThan(present.Retention)
+	return change, err
+}
+
+// majorityPatience outlasts the word of nodes that were cut off just before a policy was signed.
+const majorityPatience = 20 * time.Second
+
+// AwaitMajority fails unless a peer confirms the node's records, and the node is in sync with over half of the lab from now on.
+// Only then can no others drop by an earlier policy than its latest.
+func (a *Admin) AwaitMajority(ctx context.Context) error {
+	if err := a.awaitMajority(ctx); err != nil {
+		return fmt.Errorf("the policy is signed and will spread, but is not known to hold: %w. "+
+			"Until over half of the nodes have it, they may drop by an earlier one; run this again through one of them", err)
+	}
+	return nil
+}
+
+func (a *Admin) awaitMajority(ctx context.Context) error {
+	status, err := a.node.Status(ctx)
+	signed, confirmed := cmp.Or(status.OwnTime, status.LabTime), false
+	for deadline := time.Now().Add(majorityPatience); err == nil && status.Roster > 1; status, err = a.node.Status(ctx) {
+		switch {
+		case 2*status.InReach() <= status.Roster:
+			return fmt.Errorf("the node reaches %d of %d nodes", status.InReach(), status.Roster)
+		case confirmed && status.SyncedAt != nil && status.SyncedAt.After(signed):
+			return nil
+		case time.Now().After(deadline):
+			return errors.New("too few peers have answered")
+		case confirmed:
+			time.Sleep(pollEvery)
+		default:
+			change, err := a.send(ctx)
+			if err != nil {
+				return err
+			}
+			if confirmed = change.Status == client.Stored; !confirmed {
+				time.Sleep(pollEvery)
+			}
+		}
+	}
+	return err
 }
 
 // CheckBound refuses a bound that some node of a lab at a feature level might pass over.

@@ -56,20 +56,20 @@ func TestALabThatAReleaseCollectedKeepsItsHorizonAndPolicy(t *testing.T) {
 	eachRecording(t, "collected", func(r release) {
 		var was client.Status
 		r.must(json.Unmarshal(r.file("status.json"), &was))
-		// open starts the node, and wants its claims as they were, and an answer for the one that expired.
-		open := func(code int) (*client.Client, client.Status, func()) {
+		// open starts the node, and wants its claims as they were, and 410 for the one that expired.
+		open := func() (*client.Client, client.Status, func()) {
 			api, stop := r.serve()
 			r.sameClaims("claims.json", "")
 			status, err := api.Status(r.Context())
 			r.must(err)
-			if _, err := api.Claim(r.Context(), strings.TrimSpace(string(r.file("expired")))); client.StatusCode(err) != code || status.ClaimsDigest != was.ClaimsDigest {
+			if _, err := api.Claim(r.Context(), strings.TrimSpace(string(r.file("expired")))); client.StatusCode(err) != http.StatusGone || status.ClaimsDigest != was.ClaimsDigest {
 				r.Errorf("the expired claim gives %v, and the digest is %s", err, status.ClaimsDigest)
 			}
 			return api, status, stop
 		}
 		want := client.Retention{Claims: 4, AtLeast: 48 * time.Hour, Step: time.Second, KeepCount: 2, Grace: time.Hour}
 		for _, loosen := range []bool{false, true} {
-			api, status, stop := open(http.StatusGone)
+			api, status, stop := open()
 			if policy, err := status.Policy.Retention(); policy != want || err != nil || !status.Horizon.Equal(*was.Horizon) {
 				r.Errorf("the policy is %+v, and the horizon %v", status.Policy, status.Horizon)
 			}
@@ -82,7 +82,10 @@ func TestALabThatAReleaseCollectedKeepsItsHorizonAndPolicy(t *testing.T) {
 			}
 			stop()
 		}
-		_, status, stop := open(http.StatusNotFound)
+		_, status, stop := open()
+		if status.Horizon != nil {
+			r.Errorf("a looser policy leaves the horizon %v", status.Horizon)
+		}
 		stop()
 		r.verify(int(status.Claims))
 	})

@@ -20,19 +20,24 @@ func TestTheFarHorizonLeavesRoomForWhatTheLastCutKept(t *testing.T) {
 	}
 	want := func(what string, last Cut, cheap bool, next Cut) Cut {
 		t.Helper()
-		if got := Propose(policy, last, 2000*second, 0, cheap, count); got != next {
+		if got := Propose(Task{Policy: policy, Cut: last, Clock: 2000 * second}, 0, cheap, count); got != next {
 			t.Errorf("%s: the cut is %+v, and should be %+v", what, got, next)
 		}
 		return next
 	}
-	cut := want("at first", Cut{}, false, Cut{1, 950 * second, 0, 900 * second})
+	at := func(horizon, round, far uint64) Cut {
+		return Cut{Policy: 1, Horizon: horizon * second, Round: round, Far: far * second}
+	}
+	cut := want("at first, when no old claim has been judged", Cut{}, false, at(950, 0, 0))
+	cut = want("once all have been kept", cut, false, at(950, 1, 900))
 	held = held[880:]
-	cut = want("with 20 kept from before it", cut, true, Cut{1, 950 * second, 1, 920 * second})
+	cut = want("with 20 kept from before it", cut, true, at(950, 2, 920))
 	held = held[20:]
 	want("at the total", cut, true, cut)
 	for i := range uint64(12) {
 		want("a little over it", cut, false, cut)
 		held = append(held, (1000+i)*second)
 	}
-	want("over it by a tenth of what is held", cut, false, Cut{1, 962 * second, 0, 932 * second})
+	cut = want("over it by a tenth of what is held", cut, false, at(962, 0, 920))
+	want("and still so after that cut", cut, false, at(962, 1, 932))
 }

@@ -42,32 +42,35 @@ func TestExpiredClaimsThatComeBackDoNotMoveTheFarHorizon(t *testing.T) {
 			}
 			collector := start()
 			ingest := func() ([]store.Result, error) { return s.Ingest(blocks, store.IngestOptions{}) }
-			cutAndWant := func(held uint64) {
+			cutAndWant := func(held, far uint64) {
 				t.Helper()
 				cut, err := collector.Do(t.Context(), Task{Verb: Look, Cut: collector.Cut(), Policy: policy, Clock: clock + 500*second}, Needed{})
 				must(err)
 				must(collector.Collect(t.Context(), policy, cut))
-				if got := s.Stats().Claims; got != held || cut.Far != clock+30*second {
-					t.Fatalf("%d claims stay, of %d that should, and the far horizon is at second %d, not 30", got, held, (cut.Far-clock)/second)
+				if got := s.Stats().Claims; got != held || cut.Far != far {
+					t.Fatalf("%d claims stay, of %d that should, and the far horizon is at %d, not %d", got, held, cut.Far, far)
 				}
 			}
 			if how == "spared for a restore" {
-				_, err := collector.Restore(ingest)
+				_, err := collector.Restore("ada", ingest)
 				must(err)
 				collector.restores.lastAt = time.Now().Add(time.Hour) // it goes on
-				cutAndWant(100)
+				cutAndWant(100, 0)
+				cutAndWant(100, 0)
 				collector.restores.lastAt = time.Time{}
+				cutAndWant(100, 0) // which judges them
 			} else {
 				_, err := ingest()
 				must(err)
-				cutAndWant(40)
+				cutAndWant(100, 0)
+				cutAndWant(40, clock+30*second)
 				_, err = ingest()
 				must(err)
 			}
 			if how == "before a restart" {
 				collector = start()
 			}
-			cutAndWant(40)
+			cutAndWant(40, clock+30*second)
 		})
 	}
 }

@@ -77,3 +77,28 @@ func (w *world) hopsTo(end *node) map[*node]int {
 	}
 	return hops
 }
+
+func TestASplitLeavesWrongClocksOutvoted(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	w.all[3].skew, w.all[4].skew = time.Hour, time.Hour
+	w.run(10 * time.Second)
+	w.split(w.isolate(w.all[2:]))
+	w.run(time.Minute)
+	if ahead := w.all[2].dates(); ahead != 0 {
+		t.Errorf("a node with a right clock dates claims %v ahead", ahead)
+	}
+}
+
+func TestANodeThatSaysItHasHeardTheLabDatesByIt(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3})
+	fast := w.all[2]
+	fast.kill()
+	fast.skew = time.Hour
+	fast.start()
+	for end := w.now + 10*time.Second; !fast.status().Time.Heard(); w.run(time.Millisecond) {
+		atMost(t, "the time", w.now, end)
+	}
+	atMost(t, "the error of its first date", fast.dates().Abs(), 5*time.Second)
+}

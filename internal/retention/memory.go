@@ -1,0 +1,81 @@
+package retention
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/internal/manifest"
+)
+
+// memory is what expiry keeps in the manifest.
+type memory struct {
+	// sure is the latest lived time, and abandoned the furthest horizon that any node is known to have left for none.
+	sure      atomic.Int64
+	abandoned atomic.Uint64
+	saving    atomic.Bool
+}
+
+// The lived time is saved at least this often, and as soon as it falls. To lose some only puts a drop off.
+const saveLivedEvery = time.Minute
+
+func (c *Collector) recall() {
+	c.memory.sure.Store(c.Lived().Sure)
+	c.memory.abandoned.Store(c.store.Manifest().Record().Abandoned)
+}
+
+// Lived returns what was last saved. A store that has made a cut without saving any has lived until its last claim came.
+func (c *Collector) Lived() manifest.Lived {
+	saved, policy := c.store.Manifest().Record().Lived, c.Cut().Policy
+	if saved.Offered != 0 || policy == 0 || c.store.Arrivals == nil {
+		return saved
+	}
+	_, last := c.store.Arrivals.Around(time.Now())
+	at := int64(c.store.Arrivals.Of(max(1, last.End) - 1).At())
+	return manifest.Lived{Sure: at, Offered: at, Policy: policy}
+}
+
+// KeepLived takes what the Machine has lived through, and saves the memory if that is due. It does not wait.
+func (c *Collector) KeepLived(l manifest.Lived) {
+	c.memory.sure.Store(l.Sure)
+	was, abandoned := c.store.Manifest().Record(), c.Abandoned()
+	fell := min(l.Sure-was.Lived.Sure, l.Offered-was.Lived.Offered) < -skew.Microseconds()
+	rose := l.Sure-was.Lived.Sure > saveLivedEvery.Microseconds()
+	if (fell || rose || l.Policy != was.Lived.Policy || abandoned > was.Abandoned) && c.memory.saving.CompareAndSwap(false, true) {
+		go func() { // after an error it is due again
+			_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Lived, r.Abandoned = l, c.Abandoned() })
+			time.AfterFunc(time.Second, func() { c.memory.saving.Store(false) })
+		}()
+	}
+}
+
+// Floor returns the earliest time by which this node may date a claim, or 0. One that was dated earlier would expire while young.
+func (c *Collector) Floor() uint64 {
+	policy := c.policy()
+	if policy.AtLeast == 0 {
+		return 0
+	}
+	return uint64(max(0, c.memory.sure.Load()-slack(policy)))
+}
+
+// Abandoned returns the furthest horizon that the lab is known to have reached and then left, or 0. Claims from before it may have gone.
+func (c *Collector) Abandoned() uint64 {
+	if cut := c.Cut(); cut.Policy < c.policy().Loosened {
+		c.NoteAbandoned(cut.Horizon)
+	}
+	return c.memory.abandoned.Load()
+}
+
+// NoteAbandoned takes such a horizon.
+func (c *Collector) NoteAbandoned(horizon uint64) {
+	for was := c.memory.abandoned.Load(); was < horizon && !c.memory.abandoned.CompareAndSwap(was, horizon); {
+		was = c.memory.abandoned.Load()
+	}
+}
+
+// retreat leaves the store's cut for none.
+func (c *Collector) retreat() error {
+	c.log.Info("the horizon has gone back to none", "from", timeOf(c.Cut().Horizon))
+	abandoned := c.Abandoned()
+	_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Abandoned = abandoned }) // or else KeepLived does
+	return c.store.SetNote(noteOf(Cut{}, nil))
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// sweepPast is a sweep whose far horizon has passed all claims so far.
+func (w *world) sweepPast() Sweep {
+	sweep := sweepTo(w.now(), 2)
+	sweep.Far, sweep.Policy.Witnesses = sweep.Horizon, 2
+	return sweep
+}
+
+// An absent node may hold witnesses that the resolve closes.
+func TestALoneFindingsResolveStaysUntilTheFarHorizon(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, seen := w.open(disktest.New()), w.observe(0, "fixed")
+	resolve := w.resolve(1, seen)
+	ingest(t, s, seen, resolve)
+	collect(t, s, sweepTo(w.now(), 2))
+	w.holds(s, "an old resolve", true, resolve)
+	collect(t, s, w.sweepPast())
+	w.holds(s, "a far one", false, resolve)
+}
+
+func TestALiveFindingKeepsItsLatestFewFarResolves(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, seen := w.open(disktest.New()), w.observe(0, "flaky")
+	resolves := []*made{w.resolve(1, seen)}
+	for range 20 {
+		resolves = append(resolves, w.resolve(2, seen))
+	}
+	sweep := w.sweepPast()
+	w.observe(3, "flaky")
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "each origin's latest", true, resolves[0], resolves[18], resolves[19], resolves[20])
+	w.holds(s, "the rest", false, resolves[1:18]...)
+}
+
+// Without it, the origin's later claim would bring the finding another node and another method.
+func TestAnOriginThatStaysKeepsItsFirstClaim(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	saw := func(enrolment int, method string) *made {
+		return w.make(w.enrolments[enrolment], claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v", Method: method})
+	}
+	s, first := w.open(disktest.New()), saw(0, "asan")
+	saw(1, "asan")
+	sweep := w.sweepPast()
+	saw(4, "msan") // the first origin, on another node
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the first claim", true, first)
+}
+
+func TestNoDropMakesAnOversizedGroupSmallEnoughToJoin(t *testing.T) {
+	w := newWorld(t, 1, 4).withLinks()
+	s := w.open(disktest.New())
+	var links []*made
+	for i := range counting.MostJoined {
+		links = append(links, w.link(1, "hub", fmt.Sprint("other ", i)))
+	}
+	sweep := w.sweepPast()
+	for i, subject := range []string{"a", "b"} {
+		w.link(1, subject, "hub")
+		w.observe(2+i, subject)
+	}
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the links that make it too large", true, links...)
+}
+
+func TestAnOldCopyIsAcceptedIfItsSubjectIsLinked(t *testing.T) {
+	w := newWorld(t, 1, 4).withLinks()
+	s, absent := w.open(disktest.New()), w.observe(0, "absent")
+	conclusion := w.make(w.enrolments[2], claim.Claim{Kind: claim.Derive, Subject: "b", Verdict: "exploitable"}, absent)
+	fromPeer := func(m *made) {
+		_, err := s.Ingest(blocksOf(m), IngestOptions{Source: 2})
+		must(t, errors.Join(err, s.tendPool(t.Context())))
+	}
+	fromPeer(conclusion)
+	sweep := sweepTo(w.now(), 2)
+	ingest(t, s, w.link(1, "a", "b"), w.observe(3, "a"))
+	collect(t, s, sweep)
+	fromPeer(absent)
+	settle(t, s)
+	w.holds(s, "a conclusion that a joined count needs", true, conclusion)
+}
