@@ -213,6 +213,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("==7==ERROR: AddressSanitizer: SEGV on 0x0\n#0 0x1 in a<b>::operator()(int) a.cc:3\na.c:1:2: runtime error: division by zero\n")
 	f.Add("panic: x\ngoroutine 1 [running]:\na.(*b).c(0x1)\n\ta.go:3 +0x1\nthread 'a' panicked at a.rs:1:2:\nstack backtrace:\n0: <a::B as c::D>::e\nat a.rs:1:2\n")
 	f.Add("WARNING: ThreadSanitizer: data race (pid=7)\nWrite of size 4 at 0x1 by thread T1:\n#0 f a.c:3 (app+0x1)\nSUMMARY: ThreadSanitizer: x\n")
+	f.Add("ERROR:AddressSanitizer: 0\n#0 0x0 in ))::")
 	f.Fuzz(func(t *testing.T, text string) {
 		log, err := Read(strings.NewReader(text), Options{})
 		if err != nil {

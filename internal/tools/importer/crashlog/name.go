@@ -95,6 +95,9 @@ func (r *report) name(by naming) (n name, err error) {
 	}
 	access, _, _ := strings.Cut(r.access, " ")
 	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")), " "), "?")
+	if n.text == "" {
+		return n, errNoFrame
+	}
 	return n, nil
 }
 
