@@ -22,6 +22,14 @@ func TestALabOfTheLastReleaseRollsToThisOne(t *testing.T) {
 	lengthy.Test(t)
 	parallelUnlessLong(t)
 	lab.Isolate(t, func() {
+		rollingUpgrade(t, sized(6, 24), lab.BinaryOf(t, lab.Level3Release), lab.Binary(t), 3, level(t), func(*roller) {})
+	})
+}
+
+func TestALabOfTheReleaseBeforeRollsToThisOne(t *testing.T) {
+	lengthy.Test(t)
+	parallelUnlessLong(t)
+	lab.Isolate(t, func() {
 		rollingUpgrade(t, sized(6, 24), lab.ReleasedBinary(t), lab.Binary(t), 2, level(t), func(*roller) {})
 	})
 }

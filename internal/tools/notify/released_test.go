@@ -1,0 +1,31 @@
+package notify
+
+import (
+	_ "embed"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+)
+
+//go:embed testdata/level-3.state
+var releasedState []byte
+
+func TestAReleasesStateOpensWhole(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	if err := os.WriteFile(path, releasedState, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s, _, err := openState(path, selection{MinCount: 2, Open: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stands, fixed := s.Standing[claim.FindingOf("stands", "crashes", "").String()], s.Fallen[claim.FindingOf("fixed", "crashes", "").String()]
+	if len(s.Standing) != 1 || stands.Count != 2 || absent(stands.Version) || fixed.ResolvedAt.IsZero() || s.Reports != 3 || s.Cursor == "" || s.Name == "" {
+		t.Errorf("it opens as %+v", s.snapshot)
+	}
+	if err := s.close(); err != nil {
+		t.Error(err)
+	}
+}
