@@ -38,6 +38,8 @@ func (r *Record) unpack() bool {
 
 func entryPosition(b []byte) Position { return Position(binary.LittleEndian.Uint64(b[4:])) }
 
+func isFrame(b []byte) bool { return b[16]%2 == 1 }
+
 // entrySize returns the size that the entry starting in b says it has.
 func entrySize(b []byte) (size int, plausible bool) {
 	if len(b) < entryHeaderSize {
@@ -103,7 +105,7 @@ type entry struct {
 func (e *entry) open(b []byte) (ok bool) {
 	at, salt, body := entryPosition(b), binary.LittleEndian.Uint32(b[12:]), b[entryHeaderSize:]
 	e.records, e.frame, e.bound, e.blocks = e.records[:0], nil, false, e.blocks[:0]
-	if b[16]%2 == 0 {
+	if !isFrame(b) {
 		block := claim.Block{Signature: sig.Signature(body), Payload: body[len(sig.Signature{}):]}
 		e.records = append(e.records, Record{Position: at, Stamp: salt + uint32(at), Block: block})
 		return true

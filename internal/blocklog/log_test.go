@@ -25,7 +25,7 @@ func must(t testing.TB, err error) {
 func open(t testing.TB, fs disk.FS) *Log {
 	l, err := Open(fs, "log", 1<<20)
 	must(t, err)
-	must(t, l.Recover(0))
+	must(t, l.Recover(0, 0))
 	return l
 }
 

@@ -68,7 +68,7 @@ func eachKindOfFile(t *testing.T, test func(t *testing.T, fs *disktest.FS, l *Lo
 func mendAll(t *testing.T, fs disk.FS, records []Record) (*Log, error) {
 	l, err := OpenToMend(fs, "log", DefaultSegmentSize)
 	must(t, err)
-	must(t, l.Recover(records[len(records)-1].End()))
+	must(t, l.Recover(records[len(records)-1].End(), 0))
 	must(t, l.MendHeaders(func(string, Position) {}))
 	for first := true; len(records) > 0 && err == nil; first = false {
 		file, reader, lost := l.FileAt(records[0].Position), l.UnaidedReader(), false

@@ -22,7 +22,7 @@ type content map[Position][]byte
 func openSmall(t testing.TB, fs disk.FS) *Log {
 	l, err := Open(fs, "log", 40<<10)
 	must(t, err)
-	must(t, l.Recover(0))
+	must(t, l.Recover(0, 0))
 	return l
 }
 

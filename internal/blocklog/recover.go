@@ -21,8 +21,17 @@ type suspect struct {
 // Recover cuts off a torn tail and makes the rest durable. It leaves an end that is damaged, for Scan to tell of.
 // Everything below synced is known to be durable and whole. On a full disk the flush is left to
 // the next Sync, so that the log can still be read.
-func (l *Log) Recover(synced Position) error {
+//
+// Everything below flushed is known to be durable, but may be damaged.
+func (l *Log) Recover(synced, flushed Position) error {
 	all := l.segments()
+	for _, s := range all[:max(len(all)-1, 0)] {
+		if cut, err := s.endsInCutFrame(); err != nil {
+			return err
+		} else if cut {
+			s.keepEnd()
+		}
+	}
 	l.lastNumber = max(l.lastNumber, synced.segment()) // whose file may be lost
 	if len(all) == 0 || !all[len(all)-1].canBeTail() {
 		return nil
@@ -30,7 +39,10 @@ func (l *Log) Recover(synced Position) error {
 	s := all[len(all)-1]
 	from, end, err := s.unsynced(synced)
 	damaged := false
-	if err == nil {
+	if err == nil && s.end() < flushed {
+		damaged, err = s.endsInCutFrame()
+	}
+	if err == nil && !damaged {
 		damaged, err = l.endsInDamage(s, end)
 	}
 	if errors.Is(err, syscall.EIO) {
@@ -60,6 +72,9 @@ func (l *Log) Recover(synced Position) error {
 	}
 	l.setTail(s)
 	l.sealed = damaged || l.end < max(l.dropped.Load().end, synced) || s.packed != nil && (s.packed.finished || s.name != segmentName(s.From.segment()))
+	if s.packed == nil && s.has(flushed) { // a full disk that copies on write would refuse to write that again
+		from = max(from, min(flushed.offset(), end))
+	}
 	l.suspect = &suspect{from: from, to: end}
 	if l.suspect.checksum, err = s.copyTo(io.Discard, from, end); err != nil {
 		return err
@@ -80,6 +95,19 @@ func (l *Log) endsInDamage(s *segment, sound int64) (bool, error) {
 	}
 	g, err := l.readGap(s, Span{s.From + Position(sound), s.To}, sound, s.size.Load())
 	return !g.looksTorn(), err
+}
+
+// endsInCutFrame reports whether a packed file has the start of a frame after its last sound entry. Some of its claims may be whole.
+func (s *segment) endsInCutFrame() (bool, error) {
+	if s.packed == nil || s.packed.finished {
+		return false, nil
+	}
+	header := make([]byte, entryHeaderSize)
+	_, err := s.file.ReadAt(header, max(s.packed.EntriesEnd, int64(segmentHeaderSize)))
+	if errors.Is(err, io.EOF) {
+		return false, nil
+	}
+	return isFrame(header) && s.has(entryPosition(header)), err
 }
 
 // unsynced returns the offsets between which the tail's sound records from a position on lie.

@@ -15,8 +15,8 @@ const arrivalsFile = "arrivals"
 // FollowLab has the store note when it accepts claims by the lab's time, and tells it when its first fill has ended.
 func (s *Store) FollowLab(lab arrivals.Lab) { s.Arrivals.Follow(lab) }
 
-// openArrivals follows the replay, whose claims came earlier. The record is only an aid, so its errors are passed over.
-func (s *Store) openArrivals() {
+// openArrivals follows the replay, whose claims came earlier. The record is only an aid, so a write of it may fail.
+func (s *Store) openArrivals() (err error) {
 	passes := func(p arrivals.Point) (same bool) {
 		_ = s.readLedger(func(l ledger.Reader) error {
 			mark, err := l.MarkBefore(p.End)
@@ -26,10 +26,13 @@ func (s *Store) openArrivals() {
 		return same
 	}
 	s.writer.betweenTurns(func(w *writer) {
-		w.arrivals = arrivals.Open(s.options.FS, filepath.Join(s.options.Dir, arrivalsFile), w.point(), passes)
+		w.arrivals, err = arrivals.Open(s.options.FS, filepath.Join(s.options.Dir, arrivalsFile), w.point(), passes)
 		s.Arrivals, w.node = w.arrivals, s.options.Node
 	})
-	_ = s.Arrivals.Tend()
+	if err == nil {
+		_ = s.Arrivals.Tend()
+	}
+	return err
 }
 
 // keepArrivals saves, each second, the arrivals that no Sync has.

@@ -128,7 +128,7 @@ func TestASoundRecordOfAnUnknownKindIsRefusedByName(t *testing.T) {
 		must(t, err)
 		unknown := w.observe(0, "unknown").block
 		unknown.Payload[2] = 9
-		must(t, errors.Join(log.Recover(0), log.Append([]blocklog.Record{{Block: unknown}}), log.Close()))
+		must(t, errors.Join(log.Recover(0, 0), log.Append([]blocklog.Record{{Block: unknown}}), log.Close()))
 		_, err = Open(w.options(fs))
 		if !errors.Is(err, ErrUnknownRecord) || !strings.Contains(err.Error(), "kind") || !strings.Contains(err.Error(), dir+": 00000001.log at byte") {
 			t.Errorf("Open gave %v", err)

@@ -98,6 +98,24 @@ func TestDamageToAFrameCostsOnlyTheClaimsThatItTouches(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsCutShortKeepsTheWholeClaimsOfItsLastFrame(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 4)
+	sound, kept := w.packedLoners(t, false)
+	path, at := signatureIn(t, sound, logDir, kept[700])
+	content, err := disk.ReadFile(sound, path)
+	must(t, errors.Join(err, disk.WriteAtomic(sound, path, content[:at])))
+	for _, isLast := range []bool{false, true} {
+		fs := sound.Kill()
+		if isLast {
+			must(t, fs.Remove("data/log/00000002.log"))
+		}
+		s := open(t, w.asNode(fs))
+		settle(t, s)
+		w.equal("held, and lost", []any{s.Stats().Claims, s.Lost()}, []any{uint64(700), true})
+	}
+}
+
 func idsOfMade(claims []*made) (ids []claim.ID) {
 	for _, m := range claims {
 		ids = append(ids, m.id)

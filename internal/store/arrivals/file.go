@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tallowreach.example/echomem/internal/disk"
@@ -43,10 +44,14 @@ type file struct {
 // Open reads the record of a store that is at a point. passes reports whether the store's log goes through an earlier one.
 // What the record has beyond the log, as after a power cut, is forgotten. What the log has beyond the record, as after
 // a release that keeps none, is noted as vague.
-func Open(fsys disk.FS, path string, now Point, passes func(Point) bool) *Timeline {
+func Open(fsys disk.FS, path string, now Point, passes func(Point) bool) (*Timeline, error) {
 	t := &Timeline{opened: time.Now(), file: file{fs: fsys, path: path}}
 	t.Follow(alone{})
-	content, _ := disk.ReadFile(fsys, path) // without it nothing is known
+	content, err := disk.ReadFile(fsys, path)
+	unreadable := errors.Is(err, syscall.EIO) // nothing is then known, as without the file
+	if err != nil && !unreadable && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	t.spans = parse(content)
 	lost := func(s *span) bool {
 		if s.End == 0 { // which any log passes, so it tells nothing if later ones are lost
@@ -59,7 +64,7 @@ func Open(fsys disk.FS, path string, now Point, passes func(Point) bool) *Timeli
 		kept--
 	}
 	t.spans = t.spans[:kept]
-	t.file.saved, t.file.outdated, t.file.thinAt = kept, len(content) != kept*entrySize, kept+leastToThin
+	t.file.saved, t.file.outdated, t.file.thinAt = kept, unreadable || len(content) != kept*entrySize, kept+leastToThin
 	if kept == 0 {
 		t.add(entry{Point: now, Vague: true, Filling: true})
 		t.last().First = 0
@@ -67,7 +72,7 @@ func Open(fsys disk.FS, path string, now Point, passes func(Point) bool) *Timeli
 		t.add(entry{Point: now, Vague: true, Filling: before.Filling})
 		t.last().First = min(before.Last, t.last().Last)
 	}
-	return t
+	return t, nil
 }
 
 // parse returns the sound entries. The one after any damage takes in what was lost.

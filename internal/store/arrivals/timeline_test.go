@@ -3,6 +3,7 @@ package arrivals
 import (
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,7 +44,7 @@ func (n *node) point() Point {
 }
 
 func (n *node) open() {
-	n.Timeline = Open(n.fs, path, n.point(), func(p Point) bool { return int(p.End) <= len(n.stamps)+1 && n.stamps[p.End-2] == p.Stamp })
+	n.Timeline = mustOpen(n.fs, path, n.point(), func(p Point) bool { return int(p.End) <= len(n.stamps)+1 && n.stamps[p.End-2] == p.Stamp })
 	n.Follow(n)
 	n.must(n.Tend())
 }
@@ -275,7 +276,7 @@ func FuzzParse(f *testing.F) {
 		if err := disk.WriteAtomic(fsys, path, content); err != nil {
 			t.Fatal(err)
 		}
-		timeline := Open(fsys, path, Point{End: 1 << 63}, func(p Point) bool { return p.End < 1<<63 })
+		timeline := mustOpen(fsys, path, Point{End: 1 << 63}, func(p Point) bool { return p.End < 1<<63 })
 		earliest, latest := timeline.Around(time.UnixMicro(last))
 		if came := timeline.Of(blocklog.Position(end / 2)); came.First > came.Last || earliest.End > latest.End {
 			t.Fatalf("it gives %+v, and %+v to %+v", came, earliest, latest)
@@ -284,12 +285,28 @@ func FuzzParse(f *testing.F) {
 }
 
 func BenchmarkNoteAndSave(b *testing.B) {
-	timeline := Open(disk.OS, b.TempDir()+path, Point{}, nil)
+	timeline := mustOpen(disk.OS, b.TempDir()+path, Point{}, nil)
 	for i := 0; b.Loop(); i++ {
 		timeline.Note(Point{End: blocklog.Position(i)}, false)
 		timeline.Save()
 	}
 	if err := timeline.Close(); err != nil {
 		b.Fatal(err)
+	}
+}
+
+func mustOpen(fsys disk.FS, path string, now Point, passes func(Point) bool) *Timeline {
+	timeline, err := Open(fsys, path, now, passes)
+	if err != nil {
+		panic(err)
+	}
+	return timeline
+}
+
+func TestAFileThatCannotBeOpenedIsNotBegunAgain(t *testing.T) {
+	fsys := disktest.New()
+	fsys.SetHook(func(disktest.Op) error { return syscall.EMFILE })
+	if _, err := Open(fsys, path, Point{}, nil); err == nil {
+		t.Error("it was taken for missing")
 	}
 }

@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -37,11 +38,17 @@ type Findings struct {
 	PoolHasGap bool
 }
 
-// ReadPool calls fn for each sound record of the pool's log.
-func (s *Survey) ReadPool(fn func(blocklog.Record) error) error {
-	if err := s.Pool.Recover(0); err != nil {
+// Recover cuts off the torn tails of both logs. The log is indexed up to a position.
+func (s *Survey) Recover(indexed blocklog.Position) error {
+	f := cmp.Or(s.Found.Outer.Flushed, new(manifest.Flushed))
+	if err := s.Log.Recover(indexed, blocklog.Position(f.Log.End)); err != nil {
 		return err
 	}
+	return s.Pool.Recover(0, blocklog.Position(f.Pool.To))
+}
+
+// ReadPool calls fn for each sound record of the pool's log.
+func (s *Survey) ReadPool(fn func(blocklog.Record) error) error {
 	if poolLacks(s.Pool, s.Found.Outer.Flushed) {
 		s.findings.PoolHasGap, s.findings.PoolLost = true, true
 		s.Report(manifest.ErrPoolLost.Error())
