@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -95,7 +96,8 @@ func TestAStoreWithNoPeersGivesUpNoSectorUnasked(t *testing.T) {
 	must(t, s.Close())
 	removeIndexOf(t, fs)
 	for _, path := range []string{fileOf(fs, logDir, 0), fileOf(fs, logDir, 1), fileOf(fs, pendingDir, 0)} {
-		if _, err := w.openNode(withBadSector(t, fs, path, sizeOfFile(t, fs, path)/2), false); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "f='"+path) {
+		_, err := w.openNode(withBadSector(t, fs, path, sizeOfFile(t, fs, path)/2), false)
+		if !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "dd if="+filepath.Base(path)) {
 			t.Fatalf("with a bad sector in %s, opening gave %v", path, err)
 		}
 	}
