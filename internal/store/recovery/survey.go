@@ -22,10 +22,11 @@ type Survey struct {
 	// Report is told of damage to what was flushed. A power cut may tear the rest, which was never acknowledged.
 	Report func(problem string)
 	// NoteLoss is told of damage to a part of the log that no manifest counts. Once the index has passed it, nothing else would show it.
-	NoteLoss func()
+	// It is given where the damage ends, for the next start's LostBefore.
+	NoteLoss func(end blocklog.Position)
 
-	findings      Findings
-	lostUncounted bool // NoteLoss has been told
+	findings   Findings
+	lostBefore blocklog.Position // the end of the last such damage
 	// The last gap that was reported ended here.
 	reportedIn *blocklog.Log
 	reportedTo blocklog.Position
@@ -99,20 +100,25 @@ func (s *Survey) judgeGap(g blocklog.Gap, indexed blocklog.Position) {
 		s.findings.LogDamaged = true
 		s.reportGap(s.Log, g)
 	}
-	if lost && !s.lostUncounted {
-		s.lostUncounted = true
-		s.NoteLoss()
+	if lost && uint64(g.To) > s.Found.Inner.LostBefore && s.lostBefore == 0 {
+		s.lostBefore = g.To
+		s.NoteLoss(g.To)
+	} else if lost && s.lostBefore != 0 {
+		s.lostBefore = g.To
 	}
 }
 
 // Finish compares the ledger of the whole log with each copy of the manifest.
 func (s *Survey) Finish(l ledger.State, pending uint64) (Findings, error) {
+	if uint64(s.lostBefore) > s.Found.Inner.LostBefore {
+		s.NoteLoss(s.lostBefore)
+	}
 	var innerErr, outerErr error
 	f := s.findings
 	f.Claims, f.Pending = l.Head.Claims, pending
 	f.LacksInner, innerErr = logLacks(l, s.Log, s.Found.Inner.Flushed)
 	f.LacksOuter, outerErr = logLacks(l, s.Log, s.Found.Outer.Flushed)
-	f.LacksOuter = f.LacksOuter || s.lostUncounted && s.Found.Outer.Flushed != nil
+	f.LacksOuter = f.LacksOuter || s.lostBefore != 0 && s.Found.Outer.Flushed != nil
 	return f, errors.Join(innerErr, outerErr)
 }
 
