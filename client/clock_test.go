@@ -18,3 +18,11 @@ func TestASlowReplyShiftsTheClockOnlyAsFarAsItProves(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowComparisonIsKeptButNotForLong(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]time.Duration{0: time.Minute, 300 * time.Millisecond: 50 * time.Second, 5 * time.Second: 3 * time.Second} {
+		if got := lifeOf(roundTrip); got != want {
+			t.Errorf("one that took %v is kept for %v, not %v", roundTrip, got, want)
+		}
+	}
+}

@@ -122,7 +122,7 @@ func TestDrainHandsOverAnOldPendingClaim(t *testing.T) {
 	// The copies must outlive another move of the horizon, and a restart.
 	later := a.observeAgo(10*time.Minute, 100)
 	a.observeMany("younger", 20)
-	retain(l, time.Second, "--claims", "10", "--at-least", "1m")
+	retain(l, time.Hour, "--claims", "10", "--at-least", "1m", "--now") // since only half of the lab is left
 	awaitExpired(t, l, later[0], 0, 1)
 	l.Kill(0)
 	l.Start(0)

@@ -133,7 +133,11 @@ func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
 				a.claim(id)
 			}
 			same(t, "the count after the retraction", a.finding(mistake.Finding).Count, 1)
-			wantProblem(t, a.try(http.MethodGet, "/v1/claims/"+gone.ID, nil, nil), http.StatusGone)
+			pushHorizon(t, l, history.Now(), 0, 1) // the others are offered the rest too, and judge it at their next cut
+			awaitExpired(t, l, gone.ID, 0, 1)
+			for _, id := range kept {
+				a.claim(id)
+			}
 		})
 	}
 }

@@ -49,6 +49,10 @@ func (l *loneStore) ingest(age time.Duration, parents ...claim.ID) []store.Resul
 	if parents != nil {
 		c = claim.Claim{Kind: claim.Resolve, Parents: parents}
 	}
+	return l.sign(age, c)
+}
+
+func (l *loneStore) sign(age time.Duration, c claim.Claim) []store.Result {
 	c.Lab, c.Enrolment, c.At = l.lab, l.key.Enrolment(), uint64(time.Now().Add(-age).UnixMicro())
 	block, _, err := claim.Seal(c, l.key.Key)
 	l.must(err)

@@ -85,9 +85,7 @@ func TestASplitLeavesWrongClocksOutvoted(t *testing.T) {
 	w.run(10 * time.Second)
 	w.split(w.isolate(w.all[2:]))
 	w.run(time.Minute)
-	if ahead := w.all[2].dates(); ahead != 0 {
-		t.Errorf("a node with a right clock dates claims %v ahead", ahead)
-	}
+	atMost(t, "the error of a right clock's dates", w.all[2].dates().Abs(), 0)
 }
 
 func TestANodeThatSaysItHasHeardTheLabDatesByIt(t *testing.T) {
@@ -101,4 +99,16 @@ func TestANodeThatSaysItHasHeardTheLabDatesByIt(t *testing.T) {
 		atMost(t, "the time", w.now, end)
 	}
 	atMost(t, "the error of its first date", fast.dates().Abs(), 5*time.Second)
+}
+
+func TestDeadMachinesWrongClocksMoveNobodysTime(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	w.all[3].skew, w.all[4].skew = time.Hour, time.Hour
+	w.run(10 * time.Second)
+	each(w.all[3:], (*node).kill)
+	w.run(15 * time.Second)
+	w.all[2].skew = time.Hour
+	w.run(10 * time.Second)
+	atMost(t, "the error of a right clock's dates", w.all[0].dates().Abs(), 0)
 }
