@@ -54,6 +54,7 @@ func TestAnOriginThatStaysKeepsItsFirstClaim(t *testing.T) {
 	saw(1, "asan")
 	sweep := w.sweepPast()
 	saw(4, "msan") // the first origin, on another node
+	sweep.Horizon = w.now()
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the first claim", true, first)
