@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import sys
 import tempfile
+import uuid
 from asyncio.subprocess import PIPE
 
 from echomem import BadAttachment, Client, Finding
@@ -26,7 +27,7 @@ async def verify(memory: Client, finding: Finding, project: str, program: str) -
             run = await asyncio.create_subprocess_exec("timeout", "60", program, path, stderr=PIPE)
             _, log = await run.communicate()
             if run.returncode != 0:
-                command = ("echomem", "import", "-", "--project", project)
+                command = ("echomem", "import", "-", "--project", project, "--run", uuid.uuid4().hex)
                 report = await asyncio.create_subprocess_exec(*command, stdin=PIPE)
                 await report.communicate(log)
 

@@ -36,6 +36,7 @@ func (r *report) takeGo(line string, cache *frameCache) bool {
 	switch {
 	case r.tentative:
 		r.ended = r.taken > goPatience
+		r.takeQuoted(line, cache)
 	case r.takeTitle(line):
 		r.function = frame{}
 		return true
@@ -46,6 +47,34 @@ func (r *report) takeGo(line string, cache *frameCache) bool {
 		return r.takeGoSource(line, cache)
 	}
 	return false
+}
+
+// takeQuoted reads a line of a panic's message. A library that recovers a panic and raises it again may put the first one's stack there.
+func (r *report) takeQuoted(line string, cache *frameCache) {
+	if m := find(goCall(), "panic(", line); m != nil && m[1] == "panic" && r.quoted == nil {
+		r.quoted = &report{syntax: goSyntax}
+		r.quoted.startStack("")
+	}
+	if r.quoted != nil && !r.quoted.ended {
+		r.quoted.takeGo(line, cache)
+	}
+}
+
+// faultsStacks returns the stacks that show where the fault began.
+func (r *report) faultsStacks() []stack {
+	if q := r.quoted; q != nil && q.err == nil && len(q.first()) > 1 {
+		return q.stacks
+	}
+	return r.stacks
+}
+
+// raisesAgain reports, once, whether the goroutine that now starts is this report's own, since the stack so far was quoted in its message.
+func (r *report) raisesAgain() bool {
+	if r == nil || r.raisedAgain || len(r.first()) == 0 || !goDump().MatchString(r.first()[0].function) {
+		return false
+	}
+	r.raisedAgain = true
+	return true
 }
 
 // takeGoCall reads a frame's first line. Of two in a row, the one with more words before it is other output.
@@ -104,7 +133,7 @@ func (r *reader) noteGoroutine(number int, raw []byte) {
 		}
 		r.headless = 0
 	}
-	if bytes.Contains(raw, []byte("[running]:")) && (r.open == nil || !r.open.tentative || r.open.ended) && goroutineLine().MatchString(plain(raw)) {
+	if bytes.Contains(raw, []byte("[running]:")) && (r.open == nil || !r.open.tentative || r.open.ended) && goroutineLine().MatchString(plain(raw)) && !r.open.raisesAgain() {
 		r.headless = number
 	} else if r.headless != 0 && goDump().Match(raw) {
 		r.headless = 0

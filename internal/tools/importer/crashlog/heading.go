@@ -113,10 +113,39 @@ func refuse(cause string) func([]string) *report {
 func startToolError(m []string) *report {
 	message := toolsMessage(m[3])
 	r := &report{kind: kindOf(message), heading: m[2] + ": " + message, values: m[1] + m[3]}
-	if signal := r.kind == stackOverflow || strings.Contains(m[3], " on unknown address"); !signal && m[2] != "libFuzzer" { // no process outlives those
+	r.brokenOff = message == m[3] && !endsHeading(message)
+	if m[2] != "libFuzzer" { // which ends the process
 		r.pid = number().FindString(m[1])
+		r.forgetPidOfSignal()
 	}
 	return r
+}
+
+var headingEnd = pattern.Lazy(`(\)|^[^(]* sp 0x[0-9a-f]+|thread T[0-9]+:?|overlap)$`)
+
+func endsHeading(message string) bool {
+	return wholeMessage().MatchString(message) || headingEnd().MatchString(message)
+}
+
+// takeWrapped reads the rest of a heading that a mail program has broken into lines, since its numbers are a part of the run.
+func (r *report) takeWrapped(line string) bool {
+	if r.brokenOff = r.brokenOff && !slices.ContainsFunc(strings.Fields(line), func(word string) bool { return !particular().MatchString(word) }); !r.brokenOff {
+		return false
+	}
+	if r.wrapped += " " + line; endsHeading(r.heading + r.wrapped) {
+		r.heading, r.values, r.brokenOff = r.heading+r.wrapped, r.values+r.wrapped, false
+		_, message, _ := strings.Cut(r.heading, ": ")
+		r.kind = kindOf(message)
+		r.forgetPidOfSignal()
+	}
+	return true
+}
+
+// forgetPidOfSignal is for the faults that no process outlives.
+func (r *report) forgetPidOfSignal() {
+	if r.kind == stackOverflow || strings.Contains(r.values, " on unknown address") {
+		r.pid = ""
+	}
 }
 
 func startLeak(m []string) *report {

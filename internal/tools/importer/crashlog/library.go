@@ -32,6 +32,9 @@ var (
 	cRuntime    = pattern.Lazy(`^(libc|libpthread|ld)[.-]`)
 )
 
+// goItself is the library of Go's standard packages.
+const goItself = "go"
+
 func slashed(file string) string { return strings.ReplaceAll(file, `\`, "/") }
 
 // findLibrary goes by the frame alone. A shared library that has its sources in the log cannot be told from the program.
@@ -44,7 +47,7 @@ func (f frame) findLibrary() string {
 		path, folder := strings.ReplaceAll(m[1], "%2e", "."), strings.TrimSuffix(file, baseName(file))
 		inPackage := strings.HasSuffix(folder, path+"/")
 		if inPackage && goStandard().MatchString(path) {
-			return "go"
+			return goItself
 		}
 		// An inlined closure has the name of its caller's package.
 		if m := goVendor().FindStringSubmatch(file); m != nil && (inPackage || goClosure().MatchString(f.function)) {
@@ -141,7 +144,7 @@ func cutLibraries(frames []frame) (top, callers []frame) {
 	taken := map[string]int{}
 	for _, f := range frames {
 		library := f.library
-		if library != "go" && strings.HasSuffix(f.file, ".go") { // a vendored module's folder does not show where it starts
+		if library != goItself && strings.HasSuffix(f.file, ".go") { // a vendored module's folder does not show where it starts
 			library = goRepository().FindString(f.function)
 		}
 		taken[library]++

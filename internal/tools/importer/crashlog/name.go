@@ -31,6 +31,8 @@ type name struct {
 var (
 	errNoFrame  = errors.New("the report has no frame of the program's own to name the fault by; build it with -g -fno-omit-frame-pointer, and keep the whole log")
 	errNoCaller = errors.New("the leak's stack ends inside a library, before any frame of the program's own; run it with ASAN_OPTIONS=fast_unwind_on_malloc=0:malloc_context_size=100")
+	errOnlyGo   = errors.New("the stack has only Go's own packages, as when one of them raises a handler's panic again; if the bug is in such a package, name that with --own")
+	errWildJump = errors.New("the program jumped to a wild address, and left no stack to name the fault by. That may well be exploitable, so publish it with `echomem observe`")
 	errNoStack  = errors.New("the report has no stack, and no line of the program's own; run it with UBSAN_OPTIONS=print_stacktrace=1 or RUST_BACKTRACE=1")
 )
 
@@ -52,8 +54,15 @@ func (r *report) name(by naming) (n name, err error) {
 	}
 	kind := r.exactKind()
 	var sides []string
-	for _, s := range r.stacks {
+	stacks := r.faultsStacks()
+	if by.forRun {
+		stacks = r.stacks
+	}
+	for _, s := range stacks {
 		own, _ := by.ownFrames(r.withSitesCrate(s.frames), kind)
+		if !by.forRun && !r.twoSided() && len(own) > 0 && !slices.ContainsFunc(own, func(f frame) bool { return f.library != goItself }) {
+			return n, errOnlyGo
+		}
 		if kind == leaked && endsInLibrary(own, s.frames) {
 			return n, errNoCaller
 		}
@@ -88,6 +97,8 @@ func (r *report) name(by naming) (n name, err error) {
 	case len(sides) > 0:
 	case r.place() != "" && !r.sitesInLibrary(by.Options):
 		sides = []string{r.place()}
+	case r.wild:
+		return n, errWildJump
 	case r.site != "" && len(r.first()) == 0:
 		return n, errNoStack
 	default:
@@ -195,6 +206,8 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 		spellForRun(own, at)
 	} else {
 		spell(own, at, kind == stackOverflow)
+		top := libraryFrames(own) // below those, Go's own packages only call back, unless they recur
+		own = append(own[:top], slices.DeleteFunc(own[top:], func(f frame) bool { return f.library == goItself && kind != stackOverflow })...)
 	}
 	if !slices.ContainsFunc(own, func(f frame) bool { return f.function != "" }) {
 		return own, entered
@@ -208,14 +221,16 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 }
 
 // settled reports whether more frames could not change the name.
-func settled(frames []frame) bool {
-	own, entered := runNaming.ownFrames(frames, "")
+func settled(frames []frame) bool { return runNaming.settled(frames) }
+
+func (by naming) settled(frames []frame) bool {
+	own, entered := by.ownFrames(frames, "")
 	return entered || len(own)-libraryFrames(own) > namedFrames
 }
 
 // cutShort reports whether the report may have lost a part of its name.
 func (r *report) cutShort() bool {
-	return !r.ended && r.kind != leaked && len(r.stacks) > 0 && !settled(r.frames()) ||
+	return !r.ended && r.kind != leaked && len(r.stacks) > 0 && !(naming{}).settled(r.frames()) ||
 		r.twoSided() && len(r.stacks) == 1
 }
 

@@ -52,29 +52,36 @@ type report struct {
 	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
 	stacks []stack
 	memory memoryHistory
+	// quoted has the stack in a Go panic's message, if that lacks its first line.
+	quoted *report
+	// wrapped is what has come so far of the rest of a heading that was broken off.
+	wrapped   string
+	brokenOff bool
 
 	// overlaps is the kind of an earlier report whose summary had not come when this one started.
 	overlaps string
 	// needsSummary is set if that report had no stack yet, so that only a summary says whose the next is.
 	needsSummary bool
 
-	doubtful   bool  // the program's output may have run into the name of the site's file
-	confirmed  bool  // a frame or a summary has given that name
-	gap        bool  // other output has come between UBSan's line and any stack
-	taken      int   // lines since the heading
-	tentative  bool  // it may be the program's own words, until a stack follows
-	interrupts bool  // it started inside the stack of another report
-	inStack    bool  // frames now belong to the last of stacks
-	ended      bool  // no more frames belong to it
-	exitSeen   bool  // the abort that followed it has been absorbed
-	unwound    bool  // it is a panic that led to another, so the abort's stack is not its own
-	afterFrame bool  // the line before was a frame
-	function   frame // in Go, the frame that waits for its second line
-	lead       int   // the number of words before that frame's function, or before Rust's backtrace
-	bare       bool  // in Go, the stack's lines have no prefix
-	touched    bool  // other output has run into that frame's function
-	indent     int   // in Go, of the heading
-	recovered  bool  // Go's heading says that another panic follows
+	doubtful    bool  // the program's output may have run into the name of the site's file
+	confirmed   bool  // a frame or a summary has given that name
+	gap         bool  // other output has come between UBSan's line and any stack
+	taken       int   // lines since the heading
+	tentative   bool  // it may be the program's own words, until a stack follows
+	interrupts  bool  // it started inside the stack of another report
+	inStack     bool  // frames now belong to the last of stacks
+	ended       bool  // no more frames belong to it
+	exitSeen    bool  // the abort that followed it has been absorbed
+	unwound     bool  // it is a panic that led to another, so the abort's stack is not its own
+	afterFrame  bool  // the line before was a frame
+	function    frame // in Go, the frame that waits for its second line
+	lead        int   // the number of words before that frame's function, or before Rust's backtrace
+	bare        bool  // in Go, the stack's lines have no prefix
+	touched     bool  // other output has run into that frame's function
+	raisedAgain bool  // in Go, the goroutine that follows a quoted one has come
+	wild        bool  // the sanitizer has said that the program jumped to where it has no code
+	indent      int   // in Go, of the heading
+	recovered   bool  // Go's heading says that another panic follows
 }
 
 // A stack is a list of frames, innermost first.
@@ -149,7 +156,7 @@ func (r *report) text(cache *frameCache) string {
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	for _, s := range slices.Concat(r.stacks, r.memory.stacks(cache)) {
+	for _, s := range slices.Concat(r.faultsStacks(), r.memory.stacks(cache)) {
 		s.frames = withoutStartUp(s.frames)
 		if s.title != "" {
 			lines = append(lines, s.title)

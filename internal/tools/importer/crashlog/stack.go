@@ -82,6 +82,10 @@ func (r *report) takeTitle(line string) bool {
 
 func (r *report) takeSanitizer(line string, cache *frameCache) bool {
 	number, f, isFrame := cache.sanitizerFrame(line)
+	if r.takeWrapped(line) {
+		return true
+	}
+	r.wild = r.wild || strings.Contains(line, "Maybe a wild jump") || strings.Contains(line, "pc points to the zero page")
 	afterFrame := r.afterFrame
 	// UBSan may print no stack, and no end to one. A frame that the tool wrote gives its place.
 	if isFrame && r.site != "" && !afterFrame && f.file == "" && f.module == "" {
