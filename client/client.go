@@ -180,7 +180,9 @@ func (c *Client) call(ctx context.Context, method, path string, query params, bo
 		if err != nil {
 			return err
 		}
-		if err := jsonv2.Unmarshal(reply, out); err != nil {
+		if err := jsonv2.Unmarshal(reply, out); errors.Is(err, io.ErrUnexpectedEOF) { // a proxy may take a node's death for the end of its reply
+			return unreachable{err}
+		} else if err != nil {
 			return fmt.Errorf("the reply of %s is not from an echomem node: %w", c.api, err)
 		}
 		return nil

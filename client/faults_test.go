@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -64,5 +65,25 @@ func TestRetryAfterMayBeADate(t *testing.T) {
 	_, err := scripted(t, withHeader("Retry-After", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat), say(503, ""))).With(client.RetryFor(0)).Status(t.Context())
 	if problem, ok := errors.AsType[*client.Problem](err); !ok || problem.RetryAfter.Round(time.Hour) != time.Hour {
 		t.Errorf("got %#v", err)
+	}
+}
+
+func TestAReplyThatEndsEarlyIsTriedAgain(t *testing.T) {
+	results, err := scripted(t, say(200, ` {"results":[{"id"`), say(200, `{"results":[{"id":"a"}]}`)).PublishBatch(t.Context(), []client.Request{observation})
+	if err != nil || results[0].ID != "a" {
+		t.Errorf("got %v: %v", results, err)
+	}
+}
+
+func TestNoTextOfARequestIsAltered(t *testing.T) {
+	for field := range reflect.TypeFor[client.Request]().Fields() {
+		if field.Type.Kind() != reflect.String {
+			continue
+		}
+		request := observation
+		reflect.ValueOf(&request).Elem().FieldByName(field.Name).SetString("caf\xe9")
+		if _, err := scripted(t).Publish(t.Context(), request); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+			t.Errorf("%s gives %v", field.Name, err)
+		}
 	}
 }

@@ -168,7 +168,10 @@ func (r Request) pinned(now time.Time) (Request, *Problem) {
 	if r.undated() {
 		r.DefaultAt = now.UTC().Truncate(time.Microsecond)
 	}
-	texts := [][2]string{{"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"run", r.Run}, {"report", r.Report}, {"key", r.Key}}
+	texts := [][2]string{
+		{"kind", string(r.Kind)}, {"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"finding", r.Finding},
+		{"run", r.Run}, {"report", r.Report}, {"key", r.Key}, {"method", r.Method}, {"same_as", r.SameAs},
+	}
 	for _, e := range r.Evidence {
 		texts = append(texts, [2]string{"evidence", e.URI})
 	}

@@ -120,3 +120,10 @@ func TestOnlyTheOperatorEndsTheWaitForARestore(t *testing.T) {
 		wantProblem(t, n.post("/v1/restored", `{"challenge":"of another start"}`), http.StatusGone, "challenge")
 	}
 }
+
+func TestAStreamHasNoHead(t *testing.T) {
+	n := newTestNode(t)
+	for _, path := range []string{"/v1/feed", "/v1/watch"} {
+		equal(t, path, n.do(http.MethodHead, path, nil, "Connection", "close").status, http.StatusMethodNotAllowed)
+	}
+}

@@ -2,8 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -134,6 +136,9 @@ func (c *call) Read(p []byte) (int, error) {
 		c.drained = true
 		// Left in place, the deadline would later cancel the request's context.
 		_ = c.control.SetReadDeadline(time.Time{})
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.failed = refuse(client.ProblemTooSlow, "no more of the request came for %v; send it again", patience)
+		return n, c.failed
 	} else if err != nil {
 		c.failed = refuse(client.ProblemMalformed, "the request's body could not be read: %v", err)
 		return n, c.failed

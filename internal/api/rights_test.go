@@ -91,7 +91,7 @@ func TestAStalledBodyIsGivenUpAfterOneWait(t *testing.T) {
 	for _, request := range []string{"POST /v1/claims", "POST /v1/claims/batch", "POST /v1/blocks", "POST /v1/records"} {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
 			began := time.Now()
-			equal(t, request, replyOf(must(http.ReadResponse(n.ask(request, 100, "{"), nil))).status, http.StatusBadRequest)
+			equal(t, request, replyOf(must(http.ReadResponse(n.ask(request, 100, "{"), nil))).status, http.StatusServiceUnavailable)
 			equal(t, request, time.Since(began), patience)
 		})
 	}

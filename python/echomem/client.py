@@ -244,9 +244,10 @@ class Client:
         kind = "claims" if "-" in any_id else "findings"
         reply = self._read(f"/v1/{kind}/{quote(any_id, safe='')}/explain")
         view = {name: reply.get(name) for name in ("connected", "roster", "synced_at")}
-        for part in (reply["finding"], reply.get("claim"), *reply["rivals"], *(reply.get("similar") or ())):
-            if part is not None:
-                part |= view
+        for value in reply.values():
+            for part in value if isinstance(value, list) else [value]:
+                if isinstance(part, dict):
+                    part |= view  # which a part that is no View ignores
         return parse(Explanation, reply)
 
     def fetch(self, any_id: str, out: str | os.PathLike[str]) -> list[Path]:

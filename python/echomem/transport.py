@@ -103,6 +103,8 @@ class Transport:
             clock = {"node_time": text} if (text := response.getheader("Echomem-Time")) else {}
             return _coverage(response) | clock | json.loads(reply)
         except ValueError as error:
+            if response.headers.get_content_type() == "application/json":
+                raise IncompleteRead(reply) from error  # a proxy may take a node's death for the reply's end
             raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 
     def retry(self, attempt: Callable[[], T], pause: Callable[[float], None] | None = None) -> T:
@@ -170,7 +172,7 @@ def _problem_in(response: HTTPResponse) -> Problem:
 
 def _body_of(response: HTTPResponse) -> bytes:
     """Read a node's reply, which is never empty. http.client takes one cut in its headers for whole."""
-    if (body := response.read()) or response.getheader("Content-Length") == "0":
+    if (body := response.read()) or response.status == 204 or response.getheader("Content-Length") == "0":
         return body
     raise IncompleteRead(body)
 

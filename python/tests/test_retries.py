@@ -27,6 +27,10 @@ class Scripted(unittest.TestCase):
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
+                if self.path == "/healthz" and behind is None:
+                    self.send_response_only(204)
+                    self.end_headers()
+                    return
                 if self.path == "/healthz":
                     self.send_response_only(200)
                     self.send_header("Echomem-Time", (datetime.now(UTC) - behind).isoformat())
@@ -105,6 +109,13 @@ class Scripted(unittest.TestCase):
             b"HTTP/1.1 503 Busy\r\nEchomem-Connected: 1/",
         ):
             self.assertEqual(self.client((RAW, cut), (202, LOCAL)).observe("s", "v").id, "i")
+
+    def test_a_reply_that_ends_early_is_retried(self):
+        cut = (202, LOCAL[:20], ("Content-Type", "application/json"))
+        self.assertEqual(self.client(cut, (202, LOCAL)).observe("s", "v").id, "i")
+
+    def test_a_proxy_may_answer_for_the_health(self):
+        self.assertEqual(self.client((202, LOCAL), behind=None, retry_for=0).observe("s", "v").id, "i")
 
     def test_retry_after_may_be_a_date(self):
         client = self.client(
