@@ -5,3 +5,5 @@ Found by a model that tested 0.2.0. Two agents saw one thing on two sides of a s
 With [cuts](../design/expiry-by-cuts.md) a move waits a grace for an absent node, and a node that is behind pulls before it drops. Waiting for ever left the store unbounded in 25 labs of 30 in the model, so a longer split can still lose both.
 
 `TestWitnessesOnTwoSidesOfASplitMeetWithinTheGrace` and `TestWitnessesOnTwoSidesMeetBeforeACut` cover it. Both have a grace that is longer than the split, which hid that the fix was only half done: see [152](152-grace-overlapped-at-least.md).
+
+Only a majority drops now, which saves both witnesses in [an even split](3521-both-halves-of-a-lab-drop-their-witness.md). The majority of an uneven one still drops its own, since a node that is cut off looks like a dead one. Waiting while disks have room was not built: a lab that always has a few dead machines would then run with all its disks full.

@@ -24,3 +24,4 @@ Without the fix, `TestANodeThatIsCutOffFromItsStartPromisesNothingOnAParentThatM
 ## What it cannot know
 
 A node that was cut off before the policy was signed does not know of it. And one that is ready trusts its horizon, though the other half of an even split may have gone further.
+The second was fixed as [3523](3523-half-a-lab-takes-a-claim-on-an-expired-parent.md).

@@ -19,3 +19,4 @@ The second form adopted only a retired node's. Its test, which wanted two holder
 **Cost.** Such a copy reads 202 on its holder until a cut finds its node back, even if the claim has been accepted and has expired elsewhere. A retired node's stays until it is purged. A cut reads the pool once more. No format or message has changed.
 
 **What is left.** A holder that was itself down can still discard the last copy: [913](913-a-returning-holder-discards-the-last-copy.md). By reading, a kept copy is on one disk while its node is away, and no cut spares its old parents.
+Its parents stay since [3525](3525-an-absent-nodes-pending-claim-loses-its-parent.md).
