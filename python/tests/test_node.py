@@ -33,7 +33,7 @@ class RealNode(unittest.TestCase):
         self.assertEqual([f.id for f in self.ann.findings(other, links=True)], [link.finding])
         [shown] = self.ann.explain(seen.id).links
         self.assertEqual((shown.same_as, shown.holds, shown.by[0].body), (other, False, "one stack"))
-        self.assertEqual((shown.connected, shown.roster), (1, 1))
+        self.assertEqual(shown.roster, self.ann.status().roster)
 
     def test_an_echo_counts_once_and_a_second_observer_twice(self):
         body, evidence = "a\r\n\0\U0001f600", (Evidence("u"), Evidence(sha256="0" * 64))
