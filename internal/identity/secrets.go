@@ -85,11 +85,16 @@ func (k *Keyring) guardTokens() {
 func (k *Keyring) HoldsToken(text string) bool { return k.guarded.Load().anyIn(text) }
 
 // HoldsKey reports whether text contains a private key of the lab, as a key file spells it: the authority's, or that of any
-// node or agent. This node has few of those, but can tell each by its public half.
+// node or agent. This node has few of those, but can tell each by its public half. Working that out is slow,
+// and a list of hashes looks like a list of keys. So past the first few it tries only what is labelled as in a key file.
 func (k *Keyring) HoldsKey(text string) bool {
+	const mostUnlabelled, most = 2, 16
 	var candidates map[sig.PublicKey]bool
 	for part := range strings.SplitAfterSeq(text, "=") {
 		if len(part) < seedLength || !strings.HasSuffix(part, "=") {
+			continue
+		}
+		if len(candidates) >= most || len(candidates) >= mostUnlabelled && !strings.Contains(part, "seed") {
 			continue
 		}
 		if seed, err := base64.StdEncoding.DecodeString(part[len(part)-seedLength:]); err == nil && len(seed) == 32 {

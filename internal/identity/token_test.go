@@ -1,6 +1,7 @@
 package identity_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -18,5 +19,17 @@ func TestATokenIsFoundAtAnyOffset(t *testing.T) {
 				t.Errorf("it is wrong after %q", before)
 			}
 		}
+	}
+}
+
+func TestAKeyFileIsFoundAmongHashesWithoutTryingEach(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	keyring := lab.Keyring(lab.Registry(), "here")
+	var hashes strings.Builder
+	for i := range 1000 {
+		fmt.Fprintf(&hashes, "h1:%042dA=\n", i)
+	}
+	if tried := testing.AllocsPerRun(1, func() { keyring.HoldsKey(hashes.String()) }); tried > 100 || !keyring.HoldsKey(hashes.String()+string(lab.Authority.File())) {
+		t.Errorf("it misses the key, or allocates %v times", tried)
 	}
 }

@@ -17,4 +17,4 @@ The guard walks the claim's type by reflection. It reads each text as it is, and
 
 **Limits.** A node cannot know a bare token of another node. It does not unpack archives. It guards against accidents: an agent that means to leak a secret can encode it some other way.
 
-**Cost.** It runs once for each claim, on the node that signs it. Each would-be key costs one key derivation, and each text with any costs one pass over the records.
+**Cost.** It runs once for each claim, on the node that signs it. Each would-be key costs one key derivation, [up to a bound](../bugs/4098-the-guard-tried-every-hash-as-a-key.md), and each text with any costs one pass over the records.

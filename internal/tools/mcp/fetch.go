@@ -20,7 +20,7 @@ const filesAtOnce = 16
 
 type fetchInput struct {
 	ID    string `json:"id" jsonschema:"The id of a finding or a claim."`
-	Out   string `json:"out" jsonschema:"A folder beneath the working one, such as inputs. It is made if need be."`
+	Out   string `json:"out" jsonschema:"A folder beneath the server's --files, such as inputs. It is made if need be."`
 	After string `json:"after,omitempty" jsonschema:"The next value of the call before."`
 	staleInput
 }

@@ -70,11 +70,11 @@ func followFirstLink(root *os.Root, name string) (followed string, linked bool) 
 	return name, false
 }
 
-// filesBelow is importer.FilesBelow for a folder that the tools may read, and otherwise nil.
+// filesBelow is importer.FilesBelow for a folder that the tools may read. Any other seems empty, so a report that only its files could confirm is refused.
 func (w workspace) filesBelow(dir string) func(name string) bool {
 	root, name, err := w.open(dir)
 	if err != nil {
-		return nil
+		return func(string) bool { return false }
 	}
 	defer func() { _ = root.Close() }()
 	return importer.FilesBelow(filepath.Join(root.Name(), name), isHidden)

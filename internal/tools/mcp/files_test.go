@@ -34,7 +34,7 @@ func TestWithNoFolderNoFileIsTouched(t *testing.T) {
 	var none workspace
 	_, attached := none.attach(nil, []string{"runs/1.log"})
 	_, saved := none.save(client.Attachment{Name: "f"}, "runs")
-	if !errors.Is(attached, errNoWorkspace) || !errors.Is(saved, errNoWorkspace) || none.filesBelow(dir) != nil {
+	if !errors.Is(attached, errNoWorkspace) || !errors.Is(saved, errNoWorkspace) || none.filesBelow(dir)("a.c") {
 		t.Errorf("attaching gives %v, and saving %v", attached, saved)
 	}
 }
@@ -61,8 +61,8 @@ func TestARootTellsOfNoFileThatIsHiddenOrOutside(t *testing.T) {
 	dir := checkout(t)
 	w := workspace(dir)
 	for _, root := range []string{checkout(t), dir + "/.git", dir + "/hooks", filepath.Dir(dir)} {
-		if w.filesBelow(root) != nil {
-			t.Errorf("%s is searched", root)
+		if has := w.filesBelow(root); has == nil || has("a.c") || has("hook.c") {
+			t.Errorf("%s does not seem empty", root)
 		}
 	}
 	if has := w.filesBelow(dir); !has("a.c") || has("hook.c") || has(".env") || !w.filesBelow(dir+"/src")("a.c") {

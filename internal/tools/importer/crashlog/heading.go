@@ -112,7 +112,7 @@ func refuse(cause string) func([]string) *report {
 
 func startToolError(m []string) *report {
 	message := toolsMessage(m[3])
-	r := &report{kind: kindOf(message), heading: m[2] + ": " + message, values: m[1] + m[3]}
+	r := &report{kind: kindOf(message), heading: m[2] + ": " + strings.TrimSpace(message), values: m[1] + m[3]}
 	r.brokenOff = message == m[3] && !endsHeading(message)
 	if m[2] != "libFuzzer" { // which ends the process
 		r.pid = number().FindString(m[1])

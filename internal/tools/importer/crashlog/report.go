@@ -76,7 +76,7 @@ type report struct {
 	afterFrame  bool  // the line before was a frame
 	function    frame // in Go, the frame that waits for its second line
 	lead        int   // the number of words before that frame's function, or before Rust's backtrace
-	bare        bool  // in Go, the stack's lines have no prefix
+	margin      int   // in Go, the number of words before the stack's first line
 	touched     bool  // other output has run into that frame's function
 	raisedAgain bool  // in Go, the goroutine that follows a quoted one has come
 	wild        bool  // the sanitizer has said that the program jumped to where it has no code

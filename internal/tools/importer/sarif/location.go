@@ -17,6 +17,8 @@ type spot struct {
 	reportedLogical string
 }
 
+func (f file) size() int { return len(f.project) + len(f.path) + len(f.reported) }
+
 func (s spot) empty() bool { return s.path == "" && s.position == "" && s.logical == "" }
 
 // spots resolves the locations that say anything. Their logical names are yet to be masked.
@@ -41,7 +43,7 @@ func (f *files) spots(locations []location, left *room) ([]spot, error) {
 			}
 			s.logical, s.reportedLogical = name, runText(name)
 		}
-		if !left.take(len(s.path) + len(s.logical)) {
+		if !left.take(s.size() + len(s.logical)) {
 			return nil, errRepeating
 		}
 		if !s.empty() {

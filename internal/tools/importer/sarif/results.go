@@ -177,7 +177,7 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 		return first, err
 	}
 	message, err := res.Message.resolve(rule)
-	if !r.room.take(len(message) + len(r.tool) + len(rule.id) + len(target.path) + len(reportedRequest)) {
+	if !r.room.take(len(message) + len(r.tool) + len(rule.id) + target.size() + len(r.files.project) + len(reportedRequest)) {
 		return first, errRepeating
 	}
 	aboutSecret := r.findsSecrets(rule) || namesSecret(message)

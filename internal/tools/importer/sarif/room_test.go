@@ -54,3 +54,14 @@ func TestALargeTerseReportIsRead(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestResultsThatRepeatALongProjectAreRefused(t *testing.T) {
+	repository := `"versionControlProvenance":[{"repositoryUri":"https://git.example/` + strings.Repeat("a", 1<<20) + `"}],`
+	report, err := Parse([]byte(`{"version":"2.1.0","runs":[{` + repository + `"tool":{"driver":{"name":"t"}},"results":[` + strings.Repeat(`{"ruleId":"R"},`, 100) + `{}]}]}`))
+	if err == nil {
+		_, _, err = report.Results(Options{})
+	}
+	if !errors.Is(err, errRepeating) {
+		t.Errorf("it gives %v", err)
+	}
+}

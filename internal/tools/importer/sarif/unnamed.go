@@ -1,29 +1,30 @@
 package sarif
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
 
-const shellWord = `('[^'\n]*'?|"[^"\n]*"?|\S+)`
+const (
+	shellWord = `('[^'\n]*'?|"[^"\n]*"?|\S+)`
+	// upToOption is the rest of a command as far as a dash. Its line may be continued, and its words quoted.
+	upToOption = `(?:\\\n|[^\n])*?[\s"']-`
+)
 
 var (
 	// userAndPassword is curl's option, and those like it.
 	userAndPassword = pattern.Lazy(`\s(?:-[A-Za-z]*[uUa]|--(?:proxy-)?(?:user|auth|creds))[ =]*(?:'[^':\n]*:([^'\n]*)|"[^":\n]*:([^"\n]*)|[^\s:%]*[:%]` + shellWord + `)`)
 	// passwordOption is a letter that means a password only to some programs.
-	passwordOption = pattern.Lazy(`\b(?:(?:mysql|mariadb|mongo|sshpass|login|7z|unrar)[^\n]*? -p|redis-cli[^\n]*? -a|(?:sqlcmd|ipmitool|mosquitto|(?:un)?zip)[^\n]*? -P|ldap[^\n]*? -w) ?` + shellWord)
+	passwordOption = pattern.Lazy(`\b(?:(?:mysql|mariadb|mongo|sshpass|login|7z|unrar)` + upToOption + `p|redis-cli` + upToOption + `a|(?:sqlcmd|ipmitool|mosquitto|(?:un)?zip)` + upToOption + `P|ldap` + upToOption + `w) ?` + shellWord)
 )
 
 // hideUnnamed hides what is a secret though nothing calls it one: a password in a command line, and any word that a machine may have drawn.
 func (r *redaction) hideUnnamed() {
-	if strings.Contains(r.text, " -") {
-		for _, at := range slices.Concat(userAndPassword().FindAllStringSubmatchIndex(r.text, -1), passwordOption().FindAllStringSubmatchIndex(r.text, -1)) {
-			for value := range slices.Chunk(at[2:], 2) {
-				r.hide(value[0], value[1])
-			}
-		}
+	if strings.Contains(r.text, "-") {
+		r.hideGroups(userAndPassword(), passwordOption())
 	}
 	for start := 0; start < len(r.text); start++ {
 		word := r.text[start : len(r.text)-len(strings.TrimLeftFunc(r.text[start:], isLetterOrDigit))]
@@ -46,19 +47,37 @@ func isDrawn(word string) bool {
 	return word == strings.ToLower(word) || 2*len(syllables().ReplaceAllString(word, "")) > len(word)
 }
 
-// publicName is what is published of a logical location's name. It goes into a subject, which nothing can withhold and
-// which every import must spell alike, so a plain name from code stays as it is.
+var (
+	// labelledInName is the value after a secret's label. One colon is a label's, and two are a scope's.
+	labelledInName = pattern.Lazy(`(?:(?i:passw(?:or)?d|secret|token|key|pwd)["']? ?[=:] ?|_(?:PASS(?:WORD)?|SECRET|TOKEN|KEY) )("[^"]*"?|'[^']*'?|[^\s=:]\S*)`)
+	// valueInName is an assigned value, or an argument that is quoted or jumbled. No name from code has those.
+	valueInName = pattern.Lazy(`\w ?= ?("[^"]*"?|'[^']*'?|[^\s=(]\S*)|[(,] ?("[^"]*"|'[^']*'|[A-Za-z]*(?:[0-9]+[A-Za-z]+){2,}[0-9]*\b)`)
+)
+
+// publicName is what is published of a logical location's name. It goes into a subject, which nothing can withhold.
+// But a mask can also make two bugs one, so only values are masked, and a plain name from code stays as it is.
 func publicName(name string, aboutSecret bool) string {
-	if name == "" || !aboutSecret && !namesSecret(name) {
-		return name
+	if name == "" {
+		return ""
 	}
 	text := redaction{text: name}
-	if !strings.Contains(name, "(") {
-		text.hideUnnamed()
+	text.hideGroups(userAndPassword(), passwordOption(), labelledInName())
+	if aboutSecret || namesSecret(name) {
+		text.hideGroups(valueInName())
 	}
-	if !strings.ContainsAny(strings.ReplaceAll(name, "operator=", ""), "='\"`") && !strings.Contains(name, ": ") {
-		return text.String()
+	if aboutSecret && !strings.ContainsFunc(name, func(r rune) bool { return !isLetterOrDigit(r) }) && isDrawn(name) {
+		return masked
 	}
-	text.hideValues(&result{})
-	return maskOddWords(text.String(), nil)
+	return text.String()
+}
+
+// hideGroups hides what the patterns capture.
+func (r *redaction) hideGroups(patterns ...*regexp.Regexp) {
+	for _, each := range patterns {
+		for _, at := range each.FindAllStringSubmatchIndex(r.text, -1) {
+			for value := range slices.Chunk(at[2:], 2) {
+				r.hide(value[0], value[1])
+			}
+		}
+	}
 }

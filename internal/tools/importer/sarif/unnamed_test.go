@@ -30,6 +30,7 @@ func TestASecretThatNothingNamesIsMasked(t *testing.T) {
 		`sshpass -p "ripe plum" ssh db`:              "sshpass -p *** ssh db",
 		"redis-cli -h db -a plum":                    "redis-cli -h db -a ***",
 		"to https://q7d2m9x4k1z8w5t3.hooks.example":  "to https://***.hooks.example",
+		"mysql -h db \\\n  -pplum":                   "mysql -h db \\\n  -p***",
 		"it sends Xk9fT2qLm7Zr":                      "it sends ***",
 
 		"mkdir -p out; gcc -pedantic; sort -u names":                "",
@@ -44,12 +45,13 @@ func TestASecretThatNothingNamesIsMasked(t *testing.T) {
 func TestALogicalNameBringsNoSecretIntoASubject(t *testing.T) {
 	for _, rule := range []string{"hardcoded-password", "R"} {
 		for _, options := range []Options{{}, {NoMessages: true}} {
-			for _, name := range []string{"ENV DB_PASSWORD=plum", "password: plum", `login(password, "plum")`, "ENV DB_PASSWORD plum7Lm2Vx9Kp4"} {
+			for _, name := range []string{"ENV DB_PASSWORD=plum", "password: plum", `login(password, "plum")`, "ENV DB_PASSWORD plum", "DB_PASSWORD:plum", "RUN mysql -pplum", "setKey(plum7Lm2Vx)"} {
 				if got := resultWith(t, rule, "m", name, options).Subject; strings.Contains(got, "plum") {
 					t.Errorf("the subject is %q", got)
 				}
 			}
-			for _, name := range []string{"com.shop.Db.setPassword(java.lang.String, int)", "Key::operator=(Key const&)", "aws_db_instance.main.password"} {
+			for _, name := range []string{"com.shop.Db.setPassword(java.lang.String, int)", "Key::operator=(Key const&)", `aws_kms_key.main["prod"]`,
+				"Token::operator==", "Token::operator!=", "Lexer<'a>::next_token", "Acme.Keys`1.Get(System.Int32)"} {
 				if got := resultWith(t, rule, "m", name, options).Subject; got != "p t "+rule+" "+name {
 					t.Errorf("the subject is %q", got)
 				}
