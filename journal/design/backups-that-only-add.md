@@ -54,7 +54,7 @@ Two fifths of the unpacking is the library's short copies, which probably miss t
 - When any record is new, all of them cross the wire. Only the new ones are written.
 - After a drop, a run lists the survivors of each slice that lost claims. Parts are not joined again as they thin.
 - A killed run fetches again. Packs that come out the same are not written twice.
-- A lost claim fails each run only until the horizon passes it. A forget then deletes it, once the last snapshot that has it is old.
-- A restore's dictionary is its caller's, and the lab may go on packing with it.
+
+Two more were fixed later: [a loss that the horizon had passed](lost-or-expired.md), and [a caller's dictionary](../bugs/K74-the-lab-packs-with-a-callers-dictionary.md).
 
 Topic: Running a lab

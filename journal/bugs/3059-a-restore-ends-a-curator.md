@@ -1,0 +1,5 @@
+# 3059. A restore ends a curator in silence
+
+Found by a model that tested from outside. In a lab that was founded again, a founder's agent that had been made a curator was one no longer.
+
+The new key cannot inherit that: whether a link holds must follow from its own enrolment, whatever order records come in. Only the authority can sign another, so `restore` now names each such agent and the command. The script `restore-refounded` follows that advice.

@@ -1,0 +1,37 @@
+# A restore holds back the lab's reads
+
+## The problem
+
+A restore loads claims in order of id, so a bug's witnesses come long before its resolve. Each spreads as soon as it is accepted. A lab that was serving answered with those states at full coverage, and paged bugs that were fixed long ago ([3252](../bugs/3252-a-restore-pages-resolved-bugs.md)).
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Send resolves first, with their ancestors, as retractions are | A resolve still follows its parents, and a peer may get the two in different batches. An export on a pipe cannot be reordered. Not built. |
+| Keep the claims pending until the end | The pool holds 1 GiB, and peers would still get them in pieces. Not built. |
+| Hold back only the findings that the restore touches | Every list, search and cache would need the rule, and a watch's position cannot skip a finding. Not built. |
+| Have every node say that it is not ready | A balancer would then stop publishes, and the restore itself. |
+| **Hold back all reads and streams, on every node** | Chosen. |
+
+## The design
+
+Before its first new claim, a restore places a *hold*, and waits up to 3 s for every node in the trees to say that it has heard. A node takes a hold as the heartbeat arrives, but its end only once it has all that the sender had.
+It needs the operator's token, or any agent could stop the lab. A restore with nothing to bring places none, and needs none.
+
+The hold alone still paged all ten bugs of the case. A watch is a position in the log, so once it was let go it went through the restored claims one by one. Now a node notes which stretch of its log came during a hold, and a watch leaps over that and tells only the difference.
+
+## Cost
+
+- No node answers reads while a restore brings claims into a running lab. With `--latest` and a few lost claims, that lasts from the first of them until the rest of the snapshot's keys have been asked about. Publishes and stale reads go on.
+- Such a restore now needs `--dir`.
+- Each open watch scans its standing findings once after a restore. A finding that rose and fell again meanwhile is not told.
+
+## What is left
+
+- A hold lapses 30 s after its restore has died, and the lab then serves the part that came. The other choice was a lab that a stray Ctrl-C stops until somebody notices.
+- Nodes of the last release ignore holds, and `POST /v1/blocks` places none by itself.
+- A node that is cut off for the whole restore, and for 30 s more, gets its claims as in any heal.
+- The stretches are kept in memory. A watch that resumes from before a restore, after its node has also restarted, gets the old events, marked as overtaken.
+
+Topic: Running a lab
