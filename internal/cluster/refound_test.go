@@ -30,7 +30,8 @@ func (r *running) loseTo(next *running) error {
 	r.stop(r.Nodes...)
 	next.start(next.Nodes...)
 	next.waitReady(next.Nodes...)
-	_, err := backup.Restore(r.t.Context(), next.Nodes[0].Client(1), &export, func(int64, int64) {}, func(_ int, cause string) { r.t.Error(cause) })
+	operator := client.Operator(must(node.ReadOperatorToken(next.NodeDir(next.Nodes[0]))))
+	_, err := backup.Restore(r.t.Context(), next.Nodes[0].Client(1, operator), &export, func(int64, int64) {}, func(_ int, cause string) { r.t.Error(cause) })
 	return err
 }
 

@@ -147,10 +147,20 @@ func TestAReleasedNodeOpensWithTheSameClaims(t *testing.T) {
 	})
 }
 
+// operator returns a client with the operator's token, once the node has made one.
+func (r release) operator() *client.Client {
+	api := r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
+	_, err := api.Status(r.Context())
+	r.must(err)
+	token, err := node.ReadOperatorToken(r.nodeDir())
+	r.must(err)
+	return api.With(client.Operator(token))
+}
+
 func TestAReleasedExportRestoresTheSameClaims(t *testing.T) {
 	eachRelease(t, func(r release) {
 		r.reinstall()
-		stop, api := run(r.T, node.Options{Dir: r.nodeDir()}), r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
+		stop, api := run(r.T, node.Options{Dir: r.nodeDir()}), r.operator()
 		_, err := backup.Restore(r.Context(), api, bytes.NewReader(r.file("export")), func(int64, int64) {}, func(line int, cause string) {
 			r.Errorf("line %d: %s", line, cause)
 		})

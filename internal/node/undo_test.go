@@ -46,7 +46,7 @@ func TestAReleasedExportKeepsItsVoidsAndWithholdings(t *testing.T) {
 	eachRecording(t, "undoable", func(r release) {
 		r.reinstall()
 		defer run(r.T, node.Options{Dir: r.nodeDir(), AssumeReady: true})()
-		api := r.lab.Nodes[0].Client(0, client.RetryFor(time.Minute))
+		api := r.operator()
 		_, err := backup.Restore(r.Context(), api, bytes.NewReader(r.file("export")), func(int64, int64) {}, func(line int, cause string) {
 			r.Errorf("line %d: %s", line, cause)
 		})

@@ -6,6 +6,7 @@
 package holds
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -22,15 +23,18 @@ const (
 )
 
 type hold struct {
-	id uint64
-	// name is the caller's for one that was placed here.
-	name  string
+	// id has a hash of its restore's name in the upper half, and is random in the lower.
+	id    uint64
 	until time.Duration
 	ended bool
 	// heard is the nodes that know of it or, once it has ended, of that. It is in the ranks of roster.
 	heard  roster.Set
 	roster *roster.Roster
 }
+
+func hashOf(name string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(name))) }
+
+func (h *hold) isOf(name string) bool { return h.id>>32 == hashOf(name) }
 
 // Table is the holds that one node knows of.
 type Table struct {
@@ -56,17 +60,19 @@ func (t *Table) Held() bool {
 // Restored returns the latest stretches of the log that came while this node was Held, each from one position up to another.
 func (t *Table) Restored() *[][2]uint64 { return t.restored }
 
-// Set places or renews the hold of a named restore, or else ends it. One that is run again takes over the hold of its name.
+// Set places or renews the hold of a named restore, or else ends it. One that is run again, on any node, takes over those of its name.
 func (t *Table) Set(name string, held bool) {
-	h := t.find(func(h *hold) bool { return h.name == name && !h.ended })
-	if h == nil && !held {
-		return
-	} else if h == nil {
-		h = t.add(&hold{id: t.links.Rand.Uint64(), name: name})
+	stands := func(h *hold) bool { return h.isOf(name) && !h.ended }
+	if held && t.find(stands) == nil {
+		t.add(&hold{id: hashOf(name)<<32 | uint64(t.links.Rand.Uint32())})
 	}
-	h.until = t.links.Now() + Lease
-	if !held {
-		t.end(h)
+	for _, h := range t.holds {
+		if !stands(h) {
+			continue
+		}
+		if h.until = t.links.Now() + Lease; !held {
+			t.end(h)
+		}
 	}
 }
 
@@ -74,7 +80,7 @@ func (t *Table) Set(name string, held bool) {
 func (t *Table) Spread(name string, nodes roster.Set) bool {
 	return t.find(func(h *hold) bool {
 		for rank := range t.links.Roster().Len() {
-			if h.name == name && nodes.Has(rank) && !t.heardOf(h).Has(rank) {
+			if h.isOf(name) && nodes.Has(rank) && !t.heardOf(h).Has(rank) {
 				return true
 			}
 		}

@@ -38,7 +38,7 @@ func TestAHoldLastsWhileItIsRenewedAndNoLonger(t *testing.T) {
 		w.run(holds.Lease * 2 / 3)
 		w.must(w.allHeld(true))
 	}
-	home.setHold(false)
+	w.all[0].setHold(false) // the restore was run again there
 	w.must(w.allHeld(false))
 	home.setHold(true)
 	w.must(w.allHeld(true))

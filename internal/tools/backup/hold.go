@@ -80,12 +80,12 @@ func (h *hold) placeFor(ctx context.Context, lines []byte) error {
 	return nil
 }
 
-// release ends the hold if the restore has sent all that it could. Any other's lapses, which leaves time to run it again.
+// release ends the hold, or an earlier try's, if the restore has sent all that it could.
+// Otherwise it lapses, which leaves time to run it again.
 func (h *hold) release(ctx context.Context) {
-	if h.stop == nil {
-		return
+	if h.stop != nil {
+		h.stop()
 	}
-	h.stop()
 	h.renewing.Wait()
 	if h.sentAll {
 		h.call(ctx, (*client.Client).ReleaseReads)
