@@ -10,3 +10,8 @@ The check already allowed a higher number at the noted offset, but only if the l
 An older disk lacks that record, and a lost file lowers the number. A file that is lost in the same outage, and has fewer claims than the drop, would go unnoticed by this check.
 
 Test: `TestAKillDuringADropIsNoLossAfterARebuild` in `internal/store`, which kills before each write of a drop, and failed before the fix.
+
+## The rest
+
+The count is now kept in the list of dropped records, so a drop can no longer make up for a lost file: see [a drop is one durable fact](../design/a-drop-is-one-fact.md).
+`TestADropThatIsCutShortNeitherHidesALossNorIsTakenForOne` loses a file at each write of a drop, and failed before.

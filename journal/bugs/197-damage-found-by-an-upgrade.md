@@ -11,3 +11,5 @@ Without the fix, `TestDamageIsALossWithNoReceiptToo` got 0 for 51. The first cas
 The cost is that a tear in what a release had not yet flushed counts too, since nothing tells it from damage. A lab of one then exports only after a start with `--assume-ready`. Damage at the very end of such a log still shows nothing. Nor, by reading, does damage that an interrupted rebuild had already passed.
 
 The interrupted rebuild was [shown and fixed later](../design/corners-that-had-no-test.md).
+
+Damage at the very end is now a loss too, unless it has the shape of a torn write: see [gaps in a log](../design/gaps-in-a-log.md). `TestDamageAtTheEndOfALogThatNoManifestCountsIsALoss` failed before.

@@ -47,3 +47,8 @@ A doubt that is false costs availability, so a build that logged every doubt ran
 
 Two leads proved true. Any error that was not damage, such as a lack of descriptors, ended the sweep for good, and it never read the pool. It now begins again after its
 rest, and reads the pool first. `TestTheSweepOutlastsAnErrorAndCoversThePool` holds both.
+
+## The last second
+
+Damage beyond the note is now a loss unless it has the shape of a torn write. `TestDamageToWhatWasFlushedJustBeforeAPowerCutIsALoss` failed before.
+Records of that second which are zeroed or cut off still pass for one. See [gaps in a log](../design/gaps-in-a-log.md), which has the cost of closing that too.

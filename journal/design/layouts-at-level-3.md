@@ -40,7 +40,7 @@ The other two files start with a segment's header. Records keep their positions,
 | File | After the header |
 | --- | --- |
 | kept | For each record, its position (8) and the record. Then, about every 8 KiB of those, a position (8) and its offset in the file (8). Then the number of those pairs (4) and their CRC-32C. The name gives the range in hex, and the file stands for all of it, whatever other files a crash has left there. |
-| `dropped` | Its header has version 2. Varints: a serial number, the length of the note with the note after it, the log's end, and for each span of positions its distance from the one before and its length. Then a CRC-32C of the whole file. Version 1, which 0.2.0 wrote, has the horizon in place of the length and the note. |
+| `dropped` | Its header has version 2. Varints: a serial number, the length of the note with the note after it, the log's end, and for each span of positions its distance from the one before and its length. A last span of no length has the number of dropped claims for its distance. Then a CRC-32C of the whole file. `dropped-copy` is the same. Version 1, which 0.2.0 wrote, has the horizon in place of the length and the note. |
 
 A compressed file is a table, each 64 KiB of the plain file as a zstd frame, and the table again. The table is its length (4), a segment's header,
 the plain size (8), each frame's length (4), a CRC-32C of all that, and its length again. Whatever the frames have beyond the plain size does not count. Damage to a frame costs the records in it.

@@ -35,7 +35,7 @@ answer for nothing, in a publish and in a drain. A pull that needs a lost claim 
 
 **A start** used to take a missing or short file for a sign of another log's index. It now reads all of such a file. One wrong
 stamp still means a rebuild, as does the loss of most claims. A file whose header or trailer gives EIO is read as zeros, and is
-never written to or reclaimed, since the error may pass. The last file must be readable: it may have claims that no index knows.
+never written to or reclaimed, since the error may pass. The last file had to be readable, since it may have claims that no index knows; [that changed later](gaps-in-a-log.md).
 
 **Giving up** is the old rebuild and loss report: at once in a lab of one, 5 s after a peer answers without the claims, and
 after 10 minutes if none answers. In a split, waiting is better: a rebuilt node would answer nothing until the heal.

@@ -1,0 +1,64 @@
+# Gaps in a log
+
+## The problem
+
+A scan told of damage only through the next sound record of the same file. It could not say how large the damage was, what caused it or what was left in it, and damage with
+no record after it was not told at all. Each caller guessed the rest. Eight bugs came of that: 3300 to 3303, 3306, 3308, and what was left of 197 and 301.
+
+## The design
+
+`Log.Scan` now hands its caller each *gap*: the positions between two sound records, whether the disk refused the read, whether a power cut explains it, and the claims that can be salvaged from it.
+
+### Salvage
+
+One checksum covers a frame of up to 64 claims, but each has its own signature.
+
+| Option | Why, or why not |
+| --- | --- |
+| A checksum for each claim | A new format, and 4 bytes on a packed claim of about 80. It does nothing for stored logs. Not built. |
+| Let readers take a claim from a bad frame if it verifies | A damaged size shifts the positions after it, so a read could return another claim with a good signature. Not built. |
+| **Salvage in a replay, and append the claims again** | They need no position. They go through the pool, like the descendants of a lost claim. |
+
+A CRC is linear, so one flipped bit can be found from it and put back. After that, every byte of the gap is tried as the start of a claim, and those whose signatures verify are kept.
+One flipped bit now costs 0 claims of 6,000, where it cost 64. A 4 KiB sector cost 50 and 51 claims of 81 bytes in two runs, which is what lay on it.
+
+If a drop has taken any record of the gap, a claim is kept only if its position is certain and not dropped. Otherwise salvage would undo drops. Dropped records are at most a twentieth of a log.
+
+The node still reports a loss, since the count of what it flushed no longer matches in place. A lab of one needs `found --again` or a restore even if every claim came back.
+
+### A tear, or damage?
+
+After a power cut the manifest's note of what is flushed may be a second behind. A gap beyond the note used to be a tear.
+
+| Option | Why, or why not |
+| --- | --- |
+| Every gap is a loss | Under load most nodes have a torn tail. A lab that lost power would have no trusted disk, and wait for its operator. |
+| Flush the note before each acknowledgement | Tried. A stored claim's median went from 0.50 to 0.77 ms (500 of each, alternated, on a busy machine's ext4). It is a second flush in series, so a slow disk would take twice as long. And the usual way to lose a last second is a disk that lies about flushes, which loses the note too. Left out. |
+| **Judge by shape** | Free on the live path. An unflushed write leaves a short file, or zeros up to a sector's bounds. Anything else is a loss. |
+
+A record that is all there and wrong, a gap that one flipped bit explains, the end of any file but the last, and a sector that the disk refuses are never tears.
+Bytes after the last record that do not begin as a record does are still a tear, since some file systems show old data there.
+
+A damaged end is no longer cut off. The first version therefore found the same loss at every start, which `TestAStoreKnowsWhatItHasLost` caught. The manifest now notes how far damage has been counted.
+
+**What is left.** If the last second's records are zeroed, cut off or wholly overwritten in the same outage as a power cut, the disk is byte for byte one that a tear could leave. Only the second flush would tell them apart.
+
+### An unreadable sector
+
+With peers, a sector that gives EIO reads as zeros, in the log and the pool, at a start and in a rebuild. The error may pass, so nothing is thrown away for it:
+
+- The log is read once more when the node is up, and whatever is then readable is accepted.
+- A file of the log is written anew only when the claims that the index has in it are back, and, if none lay in the damage, only once no loss is outstanding.
+- A file of the pool is renamed to `.unread`.
+
+With no peers the store refuses to open, and prints the commands that give up the sector. Going on unasked would turn a loose cable into a loss. Followed on btrfs, that advice left 3,949 claims of 4,000, and a store that `verify` called sound.
+
+A reclaim passes over a damaged file, and comes back when the mender has replaced it. The log cannot tell whether a gap had a claim that is held; the ledger can.
+
+## Costs
+
+- An unreadable *last* sector of the newest file counts as a loss even after a clean stop, so that node catches up before it answers.
+- A damaged file keeps its expired claims' room while the node has a loss outstanding.
+- Nothing is added to a publish or a read.
+
+Topic: The store
