@@ -26,6 +26,8 @@ func (f *folder) setApart(data string, writing bool) (err error) {
 	if _, err := os.Stat(filepath.Join(f.bundle, DataDir)); err == nil || filepath.Clean(data) == filepath.Join(f.bundle, DataDir) {
 		return fmt.Errorf("%s is where this node keeps its store without --data; leave the flag out, "+
 			"or give this whole folder as --data and a bundle that has not run as --dir", filepath.Join(f.bundle, DataDir))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if f.bundle, err = filepath.Abs(f.bundle); err == nil && writing {
 		err = os.MkdirAll(data, 0o700)

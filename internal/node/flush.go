@@ -25,8 +25,8 @@ func (f *folder) flush() error {
 }
 
 func flushTree(path string) error {
-	entries, _ := os.ReadDir(path) // a file has none
-	var errs []error
+	entries, err := os.ReadDir(path) // a file has none
+	errs := []error{unlessHarmless(err)}
 	for _, entry := range entries {
 		errs = append(errs, flushOne(filepath.Join(path, entry.Name())))
 	}
@@ -39,7 +39,11 @@ func flushOne(path string) error {
 	if err == nil {
 		err = errors.Join(file.Sync(), file.Close())
 	}
-	for _, harmless := range []error{fs.ErrNotExist, fs.ErrPermission, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS, syscall.ENOSPC} {
+	return unlessHarmless(err)
+}
+
+func unlessHarmless(err error) error {
+	for _, harmless := range []error{fs.ErrNotExist, syscall.ENOTDIR, fs.ErrPermission, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS, syscall.ENOSPC} {
 		if errors.Is(err, harmless) {
 			return nil
 		}
