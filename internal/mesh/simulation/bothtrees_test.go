@@ -182,8 +182,7 @@ func TestTwoRootsThatCannotMarkAreLeft(t *testing.T) {
 	for _, root := range roots {
 		root.marking = never
 	}
-	w.within(15*time.Second+2*grace, "left behind", func() error { return unless(w.oneCut() != nil) })
-	w.run(grace)
+	w.leaveBehind(15*time.Second+2*grace, grace)
 	w.noLapses(roots...)
 	for _, n := range w.all {
 		if !slices.Contains(roots, n) {
