@@ -165,7 +165,7 @@ func TestDamageToWhatWasFlushedJustBeforeAPowerCutIsALoss(t *testing.T) {
 		trust(t, s)
 		last := map[string][]*made{logDir: w.loners(2, 50), pendingDir: w.orphans(2)}
 		ingest(t, s, slices.Concat(last[logDir], last[pendingDir])...)
-		must(t, s.Sync())
+		must(t, errors.Join(s.log.Sync(), s.poolLog.Sync()))
 		w.equal("trusted with no damage", trusted(open(t, options(sound.Crash(nil)))), true)
 		for dir, claims := range last {
 			for _, m := range claims {
@@ -180,6 +180,21 @@ func TestDamageToWhatWasFlushedJustBeforeAPowerCutIsALoss(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAClaimThatVanishesInThePowerCutAfterItsFlushIsALoss(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s := idle(open(t, w.asNode(fs)))
+	ingest(t, s, w.loners(3, 50)...)
+	trust(t, s)
+	path := fileOf(fs, logDir, 1)
+	before, err := disk.ReadFile(fs, path)
+	ingest(t, s, w.loners(1, 50)...)
+	must(t, errors.Join(err, s.Sync()))
+	fs = fs.Crash(nil)
+	must(t, disk.WriteAtomic(fs, path, before))
+	s = open(t, w.asNode(fs))
+	w.equal("trusted and lost", []bool{trusted(s), s.Lost()}, []bool{false, true})
 }
 
 func TestDamageAtTheEndOfALogThatNoManifestCountsIsALoss(t *testing.T) {

@@ -50,5 +50,5 @@ rest, and reads the pool first. `TestTheSweepOutlastsAnErrorAndCoversThePool` ho
 
 ## The last second
 
-Damage beyond the note is now a loss unless it has the shape of a torn write. `TestDamageToWhatWasFlushedJustBeforeAPowerCutIsALoss` failed before.
-Records of that second which are zeroed or cut off still pass for one. See [gaps in a log](../design/gaps-in-a-log.md), which has the cost of closing that too.
+The note is now flushed before anything is acknowledged, and damage beyond it is a loss unless it has the shape of a torn write. [Gaps in a log](../design/gaps-in-a-log.md) has the cost.
+`TestAClaimThatVanishesInThePowerCutAfterItsFlushIsALoss` and `TestDamageToWhatWasFlushedJustBeforeAPowerCutIsALoss` failed before.

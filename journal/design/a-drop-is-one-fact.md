@@ -32,7 +32,7 @@ and every stray whose claim is held elsewhere in the log goes with the drop. A s
 
 ## Costs
 
-- Each drop that takes claims has about three more flushes, and the list takes twice the room.
+- Each drop that takes claims has two more flushes, and the list takes twice the room.
 - A store that an earlier release marked as damaged reads its whole log once, before its first drop. One with stranded records rereads their files before each.
 - A node whose only list is damaged before its first start on this release must be refilled.
 

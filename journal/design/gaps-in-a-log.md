@@ -28,20 +28,20 @@ The node still reports a loss, since the count of what it flushed no longer matc
 
 ### A tear, or damage?
 
-After a power cut the manifest's note of what is flushed may be a second behind. A gap beyond the note used to be a tear.
+After a power cut the manifest's note of what is flushed could be a second behind, and a gap beyond it counted as a tear.
 
 | Option | Why, or why not |
 | --- | --- |
 | Every gap is a loss | Under load most nodes have a torn tail. A lab that lost power would have no trusted disk, and wait for its operator. |
-| Flush the note before each acknowledgement | Tried. A stored claim's median went from 0.50 to 0.77 ms (500 of each, alternated, on a busy machine's ext4). It is a second flush in series, so a slow disk would take twice as long. And the usual way to lose a last second is a disk that lies about flushes, which loses the note too. Left out. |
-| **Judge by shape** | Free on the live path. An unflushed write leaves a short file, or zeros up to a sector's bounds. Anything else is a loss. |
+| **Judge by shape** | Free on the live path. An unflushed write leaves a short file, or zeros up to a sector's bounds. Anything else is a loss. Built first, but flushed records that are zeroed or cut off look just like that. |
+| **Flush the note before each acknowledgement** | Whatever lies beyond the note was then promised to nobody. It must be a second flush in series: one in parallel could run ahead of the log, and accuse every node. |
+
+Both are kept. The shape still serves for a store that an earlier release left, and for a note that the disk refused.
 
 A record that is all there and wrong, a gap that one flipped bit explains, the end of any file but the last, and a sector that the disk refuses are never tears.
 Bytes after the last record that do not begin as a record does are still a tear, since some file systems show old data there.
 
 A damaged end is no longer cut off. The first version therefore found the same loss at every start, which `TestAStoreKnowsWhatItHasLost` caught. The manifest now notes how far damage has been counted.
-
-**What is left.** If the last second's records are zeroed, cut off or wholly overwritten in the same outage as a power cut, the disk is byte for byte one that a tear could leave. Only the second flush would tell them apart.
 
 ### An unreadable sector
 
@@ -59,6 +59,7 @@ A reclaim passes over a damaged file, and comes back when the mender has replace
 
 - An unreadable *last* sector of the newest file counts as a loss even after a clean stop, so that node catches up before it answers.
 - A damaged file keeps its expired claims' room while the node has a loss outstanding.
-- Nothing is added to a publish or a read.
+- The second flush took the median 201 from 4.3-5.2 ms to 8.0-9.3, and its p99 from 27-34 ms to 35-56. CPU a claim was 153-158 µs, and is 157-162.
+  That is `echomem load --nodes 8 --duration 15s --burst 1`, three runs of each in turn, on three cores and one ext4 disk of a busy machine. A slow disk's wait doubles.
 
 Topic: The store
