@@ -131,9 +131,9 @@ func TestAnAuditThatCannotReadThePoolIsTriedAgain(t *testing.T) {
 	w := running(t, setup{nodes: 3})
 	n := w.all[2]
 	w.split(w.isolate([]*node{n}))
-	n.store.listErr = errors.New("a passing error")
+	n.store.scanErr = errors.New("a passing error")
 	c := w.orphans(n, 1)[0]
-	if n.store.listErr != nil {
+	if n.store.scanErr != nil {
 		t.Fatal("the error was not met")
 	}
 	w.watchGauge(n, []int32{c})

@@ -224,14 +224,15 @@ func TestPeersThatAreAllSlowAreSeldomChanged(t *testing.T) {
 
 func TestWhatEveryChildHasLeftOutIsFetchedOnce(t *testing.T) {
 	t.Parallel()
-	atMost(t, "blocks that the root received", everyChildLeavesOut(t, *seedFlag, 500*time.Microsecond), 60)
+	atMost(t, "blocks that the root received", everyChildLeavesOut(t, *seedFlag, 500*time.Microsecond, 0), 60)
+	atMost(t, "blocks that the root received from slow children", everyChildLeavesOut(t, *seedFlag, 500*time.Microsecond, 60*time.Millisecond), 60)
 	for seed := range uint64(4) { // on slower paths the pulls overlap
-		atMost(t, "blocks that the root received", everyChildLeavesOut(t, *seedFlag+seed, 60*time.Millisecond), 99)
+		atMost(t, "blocks that the root received", everyChildLeavesOut(t, *seedFlag+seed, 60*time.Millisecond, 0), 99)
 	}
 }
 
 // everyChildLeavesOut gives all nodes but the root the same 50 claims, and returns how many blocks the root then receives outside waves.
-func everyChildLeavesOut(t *testing.T, seed uint64, delay time.Duration) int {
+func everyChildLeavesOut(t *testing.T, seed uint64, delay, perBlock time.Duration) int {
 	w := running(t, setup{nodes: 9, seed: seed})
 	w.run(10 * time.Second)
 	root := w.all[0]
@@ -240,6 +241,7 @@ func everyChildLeavesOut(t *testing.T, seed uint64, delay time.Duration) int {
 	for _, n := range slices.Backward(w.all[1:]) {
 		n.takeBacklog(blocks)
 		n.publish()
+		n.perBlock = perBlock
 	}
 	w.converge(2 * time.Second)
 	return root.blocksReceived - root.blocksInWaves - received
@@ -279,9 +281,12 @@ func TestABacklogThatAPeerHasJustFinishedIsNotPassedOn(t *testing.T) {
 
 func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 8})
-	each(w.all[3:], (*node).kill)
-	w.passesNoBacklogOn(t, hideGaps)
+	for _, wait := range []time.Duration{0, 4 * time.Second, 8 * time.Second} { // it seeks a turn now and then, which has the same effect
+		w := running(t, setup{nodes: 8})
+		each(w.all[3:], (*node).kill)
+		w.run(wait)
+		w.passesNoBacklogOn(t, hideGaps)
+	}
 }
 
 // Counts alone do not show how much the two lack, for each holds as many as the other.

@@ -45,8 +45,8 @@ type memStore struct {
 	adopted map[int32]bool
 	// laterErr, if set, is what a full store gives when it is tried again.
 	laterErr error
-	// listErr, if set, fails the next call of PendingIDs or ScanPool.
-	listErr error
+	// These, if set, fail the next call of PendingIDs, and of ScanPool.
+	listErr, scanErr error
 }
 
 func newStore(n *node, log []int32) *memStore {
@@ -228,7 +228,7 @@ func (s *memStore) PendingIDs() (lasting, cached []claim.ID, err error) {
 func (s *memStore) Waiting() int { return len(s.pool) }
 
 func (s *memStore) ScanPool(from uint32, visit func(store.Pooled) bool) (next uint32, err error) {
-	if err, s.listErr = s.listErr, nil; err != nil {
+	if err, s.scanErr = s.scanErr, nil; err != nil {
 		return 0, err
 	}
 	for _, c := range slices.Sorted(maps.Keys(s.pool)) {

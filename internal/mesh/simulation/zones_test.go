@@ -221,8 +221,8 @@ func TestTheLastZoneOfALabThatRequiresTwoGivesNo201(t *testing.T) {
 
 func TestADrainLeavesTwoZonesWithEveryClaim(t *testing.T) {
 	t.Parallel()
-	for rank := range 8 {
-		zones := 2 + rank/4
+	for i := range 16 {
+		rank, zones := i/2, 2+i%2
 		t.Run(fmt.Sprint("rank ", rank, " in ", zones, " zones"), func(t *testing.T) {
 			t.Parallel()
 			w := inZones(t, setup{nodes: 12}, zones, true)
