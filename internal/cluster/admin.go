@@ -226,7 +226,12 @@ func (a *Admin) records(ctx context.Context) (*identity.Registry, error) {
 	if _, err := registry.Add(records...); err != nil {
 		return nil, fmt.Errorf("this authority key does not fit the lab at %s: %w", a.node.API(), err)
 	}
+	status, err := a.node.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
 	a.authority.Follow(registry.View())
+	a.authority.EnrolBeside(registry.View(), status.Node)
 	return registry, nil
 }
 
