@@ -67,7 +67,7 @@ before_upgrade_2() {
 }
 
 after_upgrade() {
-	everywhere 3 level
+	everywhere 4 level
 	check_released
 
 	# The released clients work, in a finding that has each new field and kind.
