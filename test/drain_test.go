@@ -129,6 +129,7 @@ func TestTwoSpellingsOfAHostAreOneHost(t *testing.T) {
 				port := lab.FreePorts(t, 6)
 				l := foundFrom(t, fmt.Sprintf("a %s:%d ada\nb %s:%d bob\nc 127.1.0.3:%d cy\n", hosts[0], port+1, hosts[1], port+3, port+5))
 				l.Start(l.All()...)
+				l.Found(0)
 				awaitWhole(l)
 				l.Kill(2)
 				agentOf(t, l, 0, 0).publishAs(httpapi.Local, observation("s"))

@@ -27,6 +27,7 @@ type labFlags struct {
 	plan      cluster.Plan
 	members   string
 	authority string
+	noFound   bool
 }
 
 func (f *labFlags) addTo(cmd *cobra.Command) {
@@ -71,6 +72,11 @@ func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
 		}
 	}
 	lab, err := cluster.Found(f.dir, founders, authority)
+	if err == nil && f.authority != "" {
+		err = lab.AwaitRestore()
+	} else if err == nil && (f.members != "" || f.noFound) {
+		err = lab.AwaitFound()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -101,23 +107,24 @@ func (f *labFlags) loadOrFound(cmd *cobra.Command) (*cluster.Cluster, error) {
 
 func newClusterInitCommand() *cobra.Command {
 	var flags labFlags
-	var noFound bool
 	cmd := &cobra.Command{
 		Use:   "init --dir D {--nodes N | --members FILE}",
 		Short: "Make a lab's keys and a folder for each node; start nothing",
 		Long: "Make a lab's keys and a folder for each node; start nothing.\n\n" +
-			"Nodes that first start within 10 minutes found the lab themselves. Later, they wait\n" +
-			"for `echomem found`.",
+			"With --members the nodes wait for `echomem found`, and with --authority for `echomem restore`.\n" +
+			"Numbered nodes, which are for trials, found the lab themselves if they first start within 10 minutes.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			lab, err := flags.found(cmd.OutOrStdout())
-			if err == nil && noFound {
-				err = lab.AwaitFound()
+			_, err := flags.found(cmd.OutOrStdout())
+			if err == nil && flags.authority != "" {
+				terminal.Printf(cmd.OutOrStdout(), "Start the nodes, and then run `echomem restore`. Until then they answer no reads.")
+			} else if err == nil && (flags.members != "" || flags.noFound) {
+				terminal.Printf(cmd.OutOrStdout(), "Start the nodes, and then run `echomem found`. Until then they answer no reads.")
 			}
 			return err
 		},
 	}
-	cmd.Flags().BoolVar(&noFound, "no-found", false, "have the nodes wait for the found command from the start, so that installing them again can never begin a second lab")
+	cmd.Flags().BoolVar(&flags.noFound, "no-found", false, "have numbered nodes wait for the found command too, so that installing them again can never begin a second lab")
 	flags.addTo(cmd)
 	return cmd
 }

@@ -55,9 +55,17 @@ func (c *Cluster) AwaitFound() error {
 	return nil
 }
 
-// FoundOnce founds the lab through a node that has been started, unless it has been founded, or its key is not in its folder.
+// awaitRestoreFile, in a lab's folder, says that it stands for a lost one.
+const awaitRestoreFile = "await-restore"
+
+// AwaitRestore is AwaitFound for a lab that is made again, which FoundOnce must leave alone.
+func (c *Cluster) AwaitRestore() error {
+	return errors.Join(writeFile(filepath.Join(c.Dir, awaitRestoreFile), nil), c.AwaitFound())
+}
+
+// FoundOnce founds a new lab through a node that has been started, unless it has been founded, or its key is not in its folder.
 func (c *Cluster) FoundOnce(ctx context.Context, through Node) error {
-	if len(through.Agents) == 0 {
+	if _, err := os.Lstat(filepath.Join(c.Dir, awaitRestoreFile)); !errors.Is(err, os.ErrNotExist) || len(through.Agents) == 0 {
 		return nil
 	}
 	_, err := Begin(ctx, filepath.Join(c.Dir, AuthorityFile), through.Client(0), false)
