@@ -65,19 +65,42 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 			if err := pause.For(ctx, tick); err != nil {
 				return err
 			}
-			err := s.readLedger(func(r ledger.Reader) (err error) {
-				r = r.ReusingReader().With(blocklog.Coded)
-				for bytes := 0; bytes < scrubBytes && seq < part[1] && err == nil; {
-					from := r.Next(seq)
-					seq = min(from+admitBlocks, part[1])
-					err = r.Each(from, seq, func(record blocklog.Record) error { bytes += record.Size(); return nil })
-				}
-				return err
-			})
+			var err error
+			seq, err = s.readRecords(seq, part[1])
 			if err != nil && !errors.Is(err, ErrMending) {
 				return err
 			}
 		}
 	}
 	return s.health.judgeRead(s.db.Check(ctx))
+}
+
+// readRecords reads about scrubBytes of the log's claims from seq on, and returns the first that it has not tried.
+func (s *Store) readRecords(seq, end uint64) (next uint64, err error) {
+	err = s.readLedger(func(r ledger.Reader) (err error) {
+		r = r.ReusingReader().With(blocklog.Coded)
+		for bytes := 0; bytes < scrubBytes && seq < end && err == nil; {
+			from := r.Next(seq)
+			seq = min(from+admitBlocks, end)
+			err = r.Each(from, seq, func(record blocklog.Record) error { bytes += record.Size(); return nil })
+		}
+		return err
+	})
+	return seq, err
+}
+
+// ReadBack is one step of a search for damage that does not rest, over the pool and then the log.
+// The first step is from 0. It returns where the next begins, or 0 after the last.
+func (s *Store) ReadBack(from uint64) (next uint64, err error) {
+	if from == 0 {
+		if err := s.eachOrphan(func(*pool.Waiting) error { return nil }); err != nil {
+			return 0, err
+		}
+	}
+	end := s.now().ledger.Extent.Head.Claims
+	next, err = s.readRecords(from, end)
+	if next >= end {
+		next = 0
+	}
+	return next, cmp.Or(s.Err(), err)
 }
