@@ -1,16 +1,24 @@
 package coverage
 
 import (
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/roster"
 )
 
-// When a disk is lost, or its node leaves the roster, what that node acknowledged is on other disks, and nobody knows which.
-// So only being in sync with all the others, from after that moment, shows that it is held. Receipts do not, since they name
-// only what each node has acknowledged itself.
+// This file decides what Connected counts. An answer promises to reflect all that the nodes which it counts had
+// acknowledged, so a node counts only on evidence of that:
 //
-// This lowers Connected and nothing else. Whether a node answers, and whether it counts towards the 45%, go by Reached.
+//  1. It is reached: within Lifetime, this node held all of its log, and its disk was then trusted.
+//  2. It owes nothing. Say that A gives a 201 with its second copy on B, B stops, and A loses its disk and refills from C.
+//     A's log now lacks the claim, and A cannot know that. So a node whose disk was empty or old owes until it has been in
+//     sync with every other.
+//  3. When a node leaves the roster, nobody knows who has its claims either. So the count stays one short of the whole lab
+//     until this node has been in sync with all the others since. Receipts do not show that, since they name only what
+//     each node has acknowledged itself.
+//
+// Only the first bears on whether a node answers: the 45% go by Reached, so a dead machine stops no refilled one from serving.
 type owed struct {
 	// owes is set from lostAt, when this node's disk was found empty or old, until it has been in sync with all the others.
 	owes   bool
@@ -19,20 +27,81 @@ type owed struct {
 	leftAt time.Duration
 }
 
+// connect fills in Connected, given the rest of the verdict.
+func (t *Table) connect(now time.Duration, v *Verdict) {
+	v.Connected = v.Reached
+	for rank := range t.entries {
+		if e := &t.entries[rank]; e.owes && !e.ephemeral && e.covered(now) {
+			v.Connected--
+		}
+	}
+	reachesItself := t.roster.Rank < len(t.entries) && !t.roster.Self.Ephemeral && !t.duplicated
+	if t.owes && reachesItself && v.Ready { // any other answer is marked as stale
+		v.Connected--
+	}
+	if v.Connected == v.Roster && !t.inSyncSince(t.leftAt) {
+		v.Connected--
+	}
+}
+
 // Owes reports whether this node's log may lack claims that it has acknowledged, and that some other node holds.
 func (t *Table) Owes() bool { return t.owes }
 
 // stillOwes is what Owes says once the node is admitted, and so knows the roster.
 func (t *Table) stillOwes() bool { return t.owes && !t.inSyncSince(t.lostAt) }
 
-// inSyncSince reports whether this node holds the log of every other permanent one as of a moment, or later.
+// Owed names the nodes that this one has yet to be in sync with, if it Owes.
+func (t *Table) Owed() string {
+	return t.names(func(rank int) bool { return t.owes && t.lacksLog(rank, t.lostAt) })
+}
+
+// lacksLog reports whether a rank is another permanent node, whose log this one has not held as of a moment, or later.
+func (t *Table) lacksLog(rank int, at time.Duration) bool {
+	return !t.entries[rank].ephemeral && rank != t.roster.Rank && t.entries[rank].at < at
+}
+
 func (t *Table) inSyncSince(at time.Duration) bool {
 	for rank := range t.entries {
-		if e := &t.entries[rank]; !e.ephemeral && rank != t.roster.Rank && e.at < at {
+		if t.lacksLog(rank, at) {
 			return false
 		}
 	}
 	return true
+}
+
+// owingLevel is the feature level of the first release that passes on who owes.
+const owingLevel = 4
+
+// AgesFor is Ages for a peer whose release knows a feature level. An earlier release would count a node that owes, and have
+// others count it, so it is told that the node is untrusted. That takes the node out of its 45% too, and so is done only
+// while those that owe nothing are a majority. Their watermarks must be young, so that this ends before any reads would stop.
+func (t *Table) AgesFor(now time.Duration, level uint64) []byte {
+	if t.hides(now, level) {
+		return nil
+	}
+	ages := t.Ages(now)
+	if level >= owingLevel {
+		return ages
+	}
+	owing, marked := t.AllOwing(), slices.Clone(ages)
+	sound, counted := 0, 0
+	for rank := range t.entries {
+		e := &t.entries[rank]
+		if e.counts() {
+			counted++
+		}
+		switch {
+		case ages[rank] == 0:
+		case owing.Has(rank):
+			marked[rank] |= untrustedBit
+		case e.counts() && (rank == t.roster.Rank && t.Believed() || e.covered(now+Lifetime/2)):
+			sound++
+		}
+	}
+	if 2*sound <= counted {
+		return ages
+	}
+	return marked
 }
 
 // AllOwing returns the nodes that owed at their watermarks in Ages, or nil if there are none.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -26,6 +27,17 @@ func newEpochs(self uint64, known map[uint64]uint64) *epochs {
 	e := &epochs{self: self, known: map[uint64]uint64{}, news: slices.Sorted(maps.Keys(known)), atStart: known[self], firstRaised: math.MaxUint64}
 	maps.Copy(e.known, known)
 	return e
+}
+
+// inherited returns, for each new key that has no known epoch, that of the key before it. So a new key hides no old disk.
+func inherited(r *roster.Roster, known map[uint64]uint64) (epochs []wire.Epoch) {
+	for rank, key := range r.Keys {
+		if n := &r.Nodes[rank]; known[key] == 0 && !n.Ephemeral && r.View.Rekeyed(n.Name) {
+			before, _ := r.View.Replaced(n.Name)
+			epochs = append(epochs, wire.Epoch{Key: key, Epoch: known[roster.Key(before)]})
+		}
+	}
+	return epochs
 }
 
 // of returns the latest known epoch of a node.
