@@ -41,13 +41,6 @@ func (v *View) apart(own, shown *record) bool {
 	return ours != v.foundingOf(shown) || ours == 0 && v.foundsAnother(shown)
 }
 
-// mayBeApart is apart, and also holds in a lab with no number if the signer knew of a founding or a revocation that is not in view.
-// Nothing says which, so a dialler takes no such record. A node of its own founding will call in turn, and bring the revocation.
-func (v *View) mayBeApart(own, shown *record) bool {
-	followsUnknown := shown.Follows > v.founded && v.byID[shown.id] == nil && v.issuedAt(shown.Follows) == nil
-	return v.apart(own, shown) || followsUnknown && v.foundingOf(own) == 0
-}
-
 // foundsAnother reports whether a record is a founder's enrolment from after the last founding in view had ended.
 func (v *View) foundsAnother(r *record) bool {
 	return r.Founder && r.Issued > v.founded &&

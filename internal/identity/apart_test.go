@@ -94,7 +94,7 @@ func TestALabWithNoNumberRefusesTheFoundersOfALaterOne(t *testing.T) {
 	for _, key := range live.keys {
 		old, made := live.as(key), rehearsal.as(rehearsal.keys[1], live.records...)
 		before := old.registry.View()
-		for _, err := range []error{dialBetween(t, old, made), dialBetween(t, made, old), dialBetween(t, old, rehearsal.as(rehearsal.keys[2]))} {
+		for _, err := range []error{dialBetween(t, old, made), dialBetween(t, made, old)} {
 			if !errors.Is(err, ErrNotAdmitted) || old.registry.View() != before {
 				t.Errorf("live %s: %v", key.Name(), err)
 			}
@@ -122,6 +122,16 @@ func TestASurvivorThatAnEarlierReleaseLetInStaysIn(t *testing.T) {
 		survivor, founder := again.as(key, lost.records...), again.as(again.keys[0], lost.records...)
 		if err := errors.Join(dialBetween(t, survivor, founder), dialBetween(t, founder, survivor)); err != nil {
 			t.Errorf("%s: %v", key.Name(), err)
+		}
+	}
+}
+
+func TestAnOldBundleDialsANodeThatWasRevokedAndEnrolledAgain(t *testing.T) {
+	for _, with := range []madeWith{{}, {oldInit: true}} {
+		lab := makeLab(NewAuthority(), with, "a", "b", "c")
+		revocation := must(lab.authority.RevokeNode("b"))
+		if err := dialBetween(t, lab.as(lab.keys[0]), lab.as(must(lab.authority.EnrolNode("b")), revocation)); err != nil {
+			t.Errorf("%+v: %v", with, err)
 		}
 	}
 }
