@@ -14,31 +14,42 @@ import (
 //  2. It owes nothing. Say that A gives a 201 with its second copy on B, B stops, and A loses its disk and refills from C.
 //     A's log now lacks the claim, and A cannot know that. So a node whose disk was empty or old owes until it has been in
 //     sync with every other.
-//  3. When a node leaves the roster, nobody knows who has its claims either. So the count stays one short of the whole lab
+//  3. A node that has rebooted may be on an old image, and so be in A's position, until it too has been in sync with every
+//     other. As elsewhere, any one machine may be. So of such nodes, those of the machine that has most are left out.
+//  4. When a node leaves the roster, nobody knows who has its claims either. So the count stays one short of the whole lab
 //     until this node has been in sync with all the others since. Receipts do not show that, since they name only what
 //     each node has acknowledged itself.
 //
 // Only the first bears on whether a node answers: the 45% go by Reached, so a dead machine stops no refilled one from serving.
 type owed struct {
 	// owes is set from lostAt, when this node's disk was found empty or old, until it has been in sync with all the others.
-	owes   bool
-	lostAt time.Duration
+	// mayOwe is the same for a disk that was unproven.
+	owes, mayOwe bool
+	lostAt       time.Duration
 	// leftAt is when a permanent node last left the roster, or may have.
 	leftAt time.Duration
 }
 
 // connect fills in Connected, given the rest of the verdict.
 func (t *Table) connect(now time.Duration, v *Verdict) {
-	v.Connected = v.Reached
+	owing, together, rebootedOn := 0, 0, map[string]int{}
 	for rank := range t.entries {
-		if e := &t.entries[rank]; e.owes && !e.ephemeral && e.covered(now) {
-			v.Connected--
+		e := &t.entries[rank]
+		reached, owes, mayOwe := e.covered(now), e.owes, e.mayOwe
+		if rank == t.roster.Rank { // until it is ready, its answers are marked as stale
+			reached, owes, mayOwe = v.Ready && !t.duplicated, t.owes, t.mayOwe
+		}
+		switch {
+		case !reached || e.ephemeral:
+		case owes:
+			owing++
+		case mayOwe:
+			host := t.roster.Nodes[rank].Host
+			rebootedOn[host]++
+			together = max(together, rebootedOn[host])
 		}
 	}
-	reachesItself := t.roster.Rank < len(t.entries) && !t.roster.Self.Ephemeral && !t.duplicated
-	if t.owes && reachesItself && v.Ready { // any other answer is marked as stale
-		v.Connected--
-	}
+	v.Connected = v.Reached - owing - together
 	if v.Connected == v.Roster && !t.inSyncSince(t.leftAt) {
 		v.Connected--
 	}
@@ -47,12 +58,20 @@ func (t *Table) connect(now time.Duration, v *Verdict) {
 // Owes reports whether this node's log may lack claims that it has acknowledged, and that some other node holds.
 func (t *Table) Owes() bool { return t.owes }
 
-// stillOwes is what Owes says once the node is admitted, and so knows the roster.
-func (t *Table) stillOwes() bool { return t.owes && !t.inSyncSince(t.lostAt) }
+// owedSince is the moment as of which this node must hold the others' logs. One that has left may have handed its copy to any.
+func (t *Table) owedSince() time.Duration { return max(t.lostAt, t.leftAt) }
+
+// stillOwes returns what owes and mayOwe are once the node is admitted, and so knows the roster.
+func (t *Table) stillOwes() (owes, mayOwe bool) {
+	if (t.owes || t.mayOwe) && t.inSyncSince(t.owedSince()) {
+		return false, false
+	}
+	return t.owes, t.mayOwe
+}
 
 // Owed names the nodes that this one has yet to be in sync with, if it Owes.
 func (t *Table) Owed() string {
-	return t.names(func(rank int) bool { return t.owes && t.lacksLog(rank, t.lostAt) })
+	return t.names(func(rank int) bool { return t.owes && t.lacksLog(rank, t.owedSince()) })
 }
 
 // lacksLog reports whether a rank is another permanent node, whose log this one has not held as of a moment, or later.

@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"slices"
+
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/roster"
 )
@@ -15,6 +17,8 @@ type Placement struct {
 	// zones has those of the other nodes that have joined. Required is the lab's word that no copy in the same zone will do.
 	zones    map[string]bool
 	Required bool
+	// anyJoined is set if some node that has joined could hold a second copy.
+	anyJoined bool
 }
 
 func placementOf(r *roster.Roster) Placement {
@@ -32,6 +36,7 @@ func placementOf(r *roster.Roster) Placement {
 			p.zones[n.Zone] = true
 		}
 	}
+	p.anyJoined = slices.ContainsFunc(permanent, func(n identity.Node) bool { return !n.Joining && p.suits(&n) })
 	return p
 }
 
@@ -87,7 +92,14 @@ func (p *Placement) Counts(n *identity.Node) bool {
 }
 
 // Suits reports whether a copy on n is a second to this node's.
-func (s *Set) Suits(n *identity.Node) bool {
-	p := s.Placement()
+func (s *Set) Suits(n *identity.Node) bool { return s.Placement().suits(n) }
+
+func (p *Placement) suits(n *identity.Node) bool {
 	return p.Counts(n) && !p.SameZone(&p.roster.Self, n)
+}
+
+// Confirms reports whether a 201 may rest on a copy on n. The lab may not have heard of a node that is joining, and would not
+// wait for it once this disk is lost. So such a one will do only where no other could.
+func (p *Placement) Confirms(n *identity.Node) bool {
+	return p.suits(n) && (!n.Joining || !p.anyJoined)
 }
