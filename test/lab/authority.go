@@ -82,11 +82,20 @@ func (l *Lab) renewPolicy(first int) {
 
 // Enrol enrols n more nodes through node 0, each with one agent and a host of its own, and
 // returns their numbers. It starts none. Fifty or more need Isolate.
-func (l *Lab) Enrol(n int, flags ...string) (nodes []int) {
+func (l *Lab) Enrol(n int, flags ...string) []int {
+	l.t.Helper()
+	return l.EnrolIn("", n, flags...)
+}
+
+// EnrolIn is Enrol for nodes in a zone.
+func (l *Lab) EnrolIn(zone string, n int, flags ...string) (nodes []int) {
 	l.t.Helper()
 	port, first := FreePorts(l.t, 2*n), len(l.Nodes)
 	if port == highestPort {
 		port += 2 * first // the founders may have these too
+	}
+	if zone != "" {
+		zone = "zone=" + zone
 	}
 	var members strings.Builder
 	var added []httpapi.Node
@@ -94,7 +103,7 @@ func (l *Lab) Enrol(n int, flags ...string) (nodes []int) {
 		name := fmt.Sprintf("later%04d", first+i)
 		node := httpapi.Node{Name: name, Dir: filepath.Join("nodes", name), API: fmt.Sprint("http://127.0.0.1:", port+2*i),
 			Peer: fmt.Sprint(hostAddress(first+i), ":", port+2*i+1), Agents: []httpapi.Agent{{Name: name + "-a0"}}}
-		fmt.Fprintln(&members, name, node.Peer, node.Agents[0].Name)
+		fmt.Fprintln(&members, name, node.Peer, zone, node.Agents[0].Name)
 		added = append(added, node)
 	}
 	path := filepath.Join(l.Dir, "members.txt")
