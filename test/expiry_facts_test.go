@@ -3,7 +3,9 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,4 +50,20 @@ func TestAnExpiredClaimIsGoneUnderALooserPolicyEvenOnANewDisk(t *testing.T) {
 		same(t, "the status of the claim", codeOf(t, l, node, old), http.StatusGone)
 		wantProblem(t, agentOf(t, l, node, 0).try(http.MethodPost, "/v1/claims", relayOf(old), nil), http.StatusGone)
 	}
+}
+
+func TestHalfALabSaysThatExpiryWaitsUntilTheRestIsRetired(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 2})
+	a := agentOf(t, l, 0, 0)
+	old := a.observeAgo(100*time.Hour, 1)[0]
+	a.publish(observation("young"))
+	l.Stop(1)
+	l.Await("alone", func(s httpapi.Status) bool { return s.Connected == 1 }, 0)
+	daily(l, time.Second)
+	if warnings := fmt.Sprint(get[object](a, "/v1/status")["warnings"]); !strings.Contains(warnings, "expiry waits") {
+		t.Errorf("the warnings are %s", warnings)
+	}
+	l.Administer(0, "retire", l.Nodes[1].Name)
+	awaitExpired(t, l, old, 0)
 }

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +26,7 @@ const plantedVariable = "ECHOMEM_TEST_PLANTED"
 
 // plantedBug is an edit to the product's source, a line of its package's testdata/planted.jsonl.
 // In New, PLANTED is true while the bug is on. Breaks is the promise that the checker must blame.
+// A bug that two rules would each prevent has a second line, with the same name.
 type plantedBug struct {
 	Name, Scenario string
 	Breaks         checker.Promise
@@ -141,7 +143,7 @@ func TestPlantedBugs(t *testing.T) {
 	for scenario := range scenarios {
 		try("none-in-"+scenario, scenario, func(_ *testing.T, run *recorded) { run.check() })
 	}
-	for _, bug := range plantedBugs(t) {
+	for _, bug := range slices.CompactFunc(plantedBugs(t), func(a, b plantedBug) bool { return a.Name == b.Name }) {
 		try(bug.Name, bug.Scenario, func(t *testing.T, run *recorded) {
 			if run.report().Violations[bug.Breaks] == 0 {
 				t.Errorf("the checker did not see %q broken", bug.Breaks)

@@ -41,3 +41,12 @@ func TestTheFarHorizonLeavesRoomForWhatTheLastCutKept(t *testing.T) {
 	cut = want("over it by a tenth of what is held", cut, false, at(962, 0, 920))
 	want("and still so after that cut", cut, false, at(962, 1, 932))
 }
+
+// A lab that is restored on new disks has lived only to its policy's date. The lone claims since then will go once it has lived longer.
+func TestClaimsThatAreOldOnlyByTheClockTakeNoRoomInTheTotal(t *testing.T) {
+	policy := identity.Policy{Retention: identity.Retention{Claims: 50, Step: time.Second, Bound: identity.Bound{Total: 100}}, Issued: 1}
+	look := Task{Policy: policy, Cut: Cut{Policy: 1, Horizon: 20 * second}, Clock: 1000 * second, Unlived: 980 * time.Second}
+	if got := Propose(look, 0, true, func(before uint64) uint64 { return before / second }); got != look.Cut {
+		t.Errorf("with 20 old claims kept, the next cut is %+v", got)
+	}
+}
