@@ -17,13 +17,28 @@ from pathlib import Path
 
 HERE = Path(__file__).absolute().parent
 OWN_NETWORK = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
+RELEASES = {"ECHOMEM_RELEASED": "1a5a7f9", "ECHOMEM_BEFORE": "de97a1f"}
+EXPECTED, HOLDS, BROKEN = "expected failure", "holds this time", "BROKEN"
 
 
-def outcome(case: Path, program: str, limit: int) -> str:
+def programs(scratch: str) -> dict[str, str]:
+    """Builds this checkout and the releases, but for those that the environment names."""
+    paths = {name: f"{scratch}/{name}" for name in ("ECHOMEM", *RELEASES) if name not in os.environ}
+    for name, path in paths.items():
+        tree = "."
+        if name in RELEASES:
+            tree = tempfile.mkdtemp(dir=scratch)
+            archive = subprocess.check_output(["git", "archive", RELEASES[name]])
+            subprocess.run(["tar", "-x", "-C", tree], input=archive, check=True)
+        subprocess.run(["go", "build", "-C", tree, "-trimpath", "-o", path, "./cmd/echomem"], check=True)
+    return paths
+
+
+def outcome(case: Path, env: dict[str, str], limit: int) -> tuple[str, str]:
     with tempfile.TemporaryFile("w+", errors="replace") as out:
         process = subprocess.Popen(
             [*OWN_NETWORK, sys.executable, "-B", case],
-            env={**os.environ, "ECHOMEM": program},
+            env=env,
             stdin=subprocess.DEVNULL,
             stdout=out,
             stderr=out,
@@ -41,10 +56,10 @@ def outcome(case: Path, program: str, limit: int) -> str:
         out.seek(0)
         last = out.read().strip().rsplit("\n", 1)[-1]
     if code is None:
-        return f"BROKEN {case.stem}: no result in {limit} s"
+        return BROKEN, f"no result in {limit} s"
     if code not in (0, 1) or "(seed " not in last or last.startswith("harness"):
-        return f"BROKEN {case.stem}: {last}"
-    return f"{'expected failure' if code else 'holds this time'} {case.stem}: {last}"
+        return BROKEN, last
+    return EXPECTED if code else HOLDS, last
 
 
 def main() -> None:
@@ -53,13 +68,18 @@ def main() -> None:
     parser.add_argument("--long", action="store_true", help="also run those that take minutes")
     parser.add_argument("-j", type=int, default=4, help="cases at once")
     args = parser.parse_args()
-    folders = [HERE, HERE / "long"] if args.long else [HERE]
-    cases = sorted(c for f in folders for c in f.glob("[0-9]*.py") if c.name.startswith(tuple(args.bugs)))
+    named = sorted(c for f in (HERE, HERE / "long") for c in f.glob("[0-9K]*.py"))
+    named = [case for case in named if case.name.startswith(tuple(args.bugs))]
+    cases = [case for case in named if args.long or case.parent == HERE]
+    by_verdict = {"left for --long": [case for case in named if case not in cases]}
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(args.j) as pool:
-        program = f"{scratch}/echomem"
-        subprocess.run(["go", "build", "-o", program, "./cmd/echomem"], check=True)
-        for line in pool.map(lambda case: outcome(case, program, 3600 if args.long else 150), cases):
-            print(line, flush=True)
+        env = {**os.environ, **programs(scratch)}
+        outcomes = pool.map(lambda case: outcome(case, env, 3600 if args.long else 150), cases)
+        for case, (verdict, last) in zip(cases, outcomes, strict=True):
+            print(f"{verdict} {case.stem}: {last}", flush=True)
+            by_verdict.setdefault(verdict, []).append(case)
+    for verdict, some in by_verdict.items():
+        print(f"{len(some)} {verdict}:", *(case.name.split("-")[0] for case in some))
 
 
 if __name__ == "__main__":
