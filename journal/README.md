@@ -55,6 +55,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A drop is final](design/a-drop-is-final.md)
 - [A policy from a stale node](design/a-policy-from-a-stale-node.md)
 - [A store that levels off](design/a-store-that-levels-off.md)
+- [Age is lived time](design/age-is-lived-time.md)
 - [Brief drops](design/brief-drops.md)
 - [Cheaper collections](design/cheaper-collections.md) (superseded)
 - [Crossing a cut](design/crossing-a-cut.md)
@@ -68,6 +69,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Taking room back](design/taking-room-back.md) (superseded)
 - [Three long seeds on too few cores](design/three-starved-seeds.md)
 - [Telling a watch that a finding has expired](design/watching-across-a-drop.md)
+- [What each drop rests on](design/what-each-drop-rests-on.md)
+- [What holds a number down stays](design/what-holds-a-number-down-stays.md)
 - [What ten seeds of the long expiry test left open](design/what-ten-seeds-left.md)
 
 ### Importers, agents and the page
@@ -96,6 +99,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A cheap publish](design/cheap-publish.md)
 - [Cheap refusals](design/cheap-refusals.md)
 - [Keeping one agent from stopping the rest](design/fair-shares.md)
+- [Guarding every field against secrets](design/guarding-every-field.md)
 - [How the HTTP API reads requests and bounds its memory](design/http-api.md)
 - [Second copies at keepers](design/keepers.md)
 - [Refusing on the lab's lag](design/overload.md) (superseded)
@@ -141,11 +145,15 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Ephemeral nodes: the lab is its permanent ones (bug 1021)](design/ephemeral-nodes.md)
 - [Every change up to 0.3.0](design/every-change-up-to-0.3.0.md)
 - [Feature levels, and keeping old releases out](design/feature-levels.md)
+- [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md)
+- [How a backup tells a lost claim from an expired one](design/lost-or-expired.md)
 - [A pager that can be killed and moved](design/paging.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
 - [Halving the operator's pages](design/the-operators-pages.md)
 - [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
+- [What backups rest on](design/what-backups-rest-on.md)
+- [Who may call what](design/who-may-call-what.md)
 
 ### Spreading claims
 
@@ -194,6 +202,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### The store
 
 - [A decoder for one claim](design/a-decoder-for-one-claim.md)
+- [A drop is one durable fact](design/a-drop-is-one-fact.md)
 - [A smaller index](design/a-smaller-index.md) (superseded)
 - [An index of 119 bytes a claim](design/an-index-of-119-bytes.md)
 - [The node's record of when it accepted claims](design/arrivals.md)
@@ -204,6 +213,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Flushing the log](design/flushing-the-log.md)
 - [Following citations backwards](design/following-citations-backwards.md)
 - [A full store](design/full-store.md)
+- [Gaps in a log](design/gaps-in-a-log.md)
 - [Pebble, or flat columns and sorted runs](design/indexes.md)
 - [Layouts and membership rules at feature level 3](design/layouts-at-level-3.md)
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)
@@ -221,6 +231,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Search that ingest does not pay for](design/searching.md)
 - [The calls that were slower than in the release](design/slower-reads.md)
 - [Stored search filters, and a list for each count](design/stored-search-filters.md)
+- [What each deleted file rests on](design/what-each-deleted-file-rests-on.md)
 
 ## Measurements
 
@@ -268,6 +279,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Tests
 
 - [The simulation on fresh seeds](measurements/the-simulation-on-fresh-seeds.md)
+- [The simulation, traced](measurements/the-simulation-traced.md)
 
 ### The store
 
@@ -277,6 +289,20 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ## Bugs
 
+- [3255b. A drop raises methods and pages](bugs/3255b-a-drop-raises-methods-and-pages.md)
+- [3258b. Two fast clocks of five drop young claims in a split](bugs/3258b-two-fast-clocks-of-five-drop-young-claims-in-a-split.md)
+- [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
+- [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
+- [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
+- [K40. Pages that queued got `too-slow`](bugs/K40-pages-that-queued-got-too-slow.md)
+- [K42. A test started labs until it won a race](bugs/K42-a-test-started-labs-until-it-won-a-race.md)
+- [K5. A side that is cut off drops by a policy that was loosened](bugs/K5-a-side-that-is-cut-off-drops-by-a-policy-that-was-loosened.md)
+- [K58. An audit missed claims that went and came back](bugs/K58-an-audit-missed-claims-that-went-and-came-back.md)
+- [K6. An export succeeds without claims that only two lost disks held](bugs/K6-an-export-after-two-disks-are-lost.md)
+- [K63. Reads during a restore showed half of it](bugs/K63-reads-during-a-restore.md)
+- [K7. A backdated claim can expire between two backups](bugs/K7-a-backdated-claim-misses-every-backup.md)
+- [K73. Only the latest 1,024 lost ancestors brought their descendants back](bugs/K73-only-the-latest-stranded-ancestors.md)
+- [K74. The lab may pack with a restore's dictionary](bugs/K74-the-lab-packs-with-a-callers-dictionary.md)
 - [001: A full store that had collected stayed full](bugs/001-full-store-never-shrinks-its-index.md)
 - [002. A peer that lacked nothing received 123,845 bytes](bugs/002-bytes-to-a-peer-that-lacked-nothing.md)
 - [003. A batch on one side of an even split got 429](bugs/003-429-on-one-side-of-a-split.md)
@@ -792,6 +818,141 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1961. A stream that was held back outlived its store](bugs/1961-a-stream-outlives-its-store.md)
 - [2060. A lab in which every node catches up is slow to be ready (open)](bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
+- [3004. `import` did not say that a verification had not counted](bugs/3004-import-is-silent-about-a-copy.md)
+- [3006. A wild jump was refused for false causes](bugs/3006-a-wild-jump-is-refused-for-false-causes.md)
+- [3010. A piped import attached the previous crash's input](bugs/3010-a-piped-import-attaches-the-previous-input.md)
+- [3014. A lone Rust overflow was called no report](bugs/3014-a-lone-rust-overflow-is-called-no-report.md)
+- [3015. A dry run was not what would be published](bugs/3015-a-dry-run-is-not-what-would-be-published.md)
+- [3016. A Go range body was named by its inliner](bugs/3016-a-go-range-body-is-named-by-its-inliner.md)
+- [3017. A word-wrapped copy of a log counted again](bugs/3017-a-wrapped-log-counts-again.md)
+- [3050. `restore --latest` takes the run that ended last](bugs/3050-latest-takes-the-run-that-ended-last.md)
+- [3051. A repaired backup does not restore](bugs/3051-a-repaired-backup-does-not-restore.md)
+- [3053. A restore makes a lab require zones that its nodes lack](bugs/3053-a-restore-is-silent-about-zones.md)
+- [3054. Panics under singleflight were one finding](bugs/3054-panics-under-singleflight-are-one-finding.md)
+- [3055. A whole Go log was called cut short](bugs/3055-a-whole-go-log-is-called-cut-short.md)
+- [3057. One Go bug was a finding for each path through `encoding/json`](bugs/3057-one-go-bug-for-each-path-through-json.md)
+- [3058. One snapshot from the future ends all forgetting](bugs/3058-a-future-snapshot-ends-forgetting.md)
+- [3059. A restore ends a curator in silence](bugs/3059-a-restore-ends-a-curator.md)
+- [3060. A new runner dates its first claim by its image](bugs/3060-a-new-runner-dates-its-first-claim-by-its-image.md)
+- [3061. A new runner's 201 expires within seconds](bugs/3061-a-new-runners-201-expires-within-seconds.md)
+- [3101. After a heal one side stays a cut behind](bugs/3101-after-a-heal-one-side-stays-a-cut-behind.md)
+- [3103. A failed open undid a drop](bugs/3103-a-failed-open-undid-a-drop.md)
+- [3153. HEAD of a stream hung the next request](bugs/3153-head-of-a-stream-hangs-the-next-request.md)
+- [3155. Signature tables were taken from a stranger whose pid was reused](bugs/3155-tables-from-a-reused-pid.md)
+- [3200. A backup takes lost claims for expired](bugs/3200-a-backup-takes-lost-claims-for-expired.md)
+- [3201. A drop joins an oversized group](bugs/3201-a-drop-joins-an-oversized-group.md)
+- [3252. A restore pages bugs that were resolved](bugs/3252-a-restore-pages-resolved-bugs.md)
+- [3253. A lost 202 that is sent again undoes its retraction](bugs/3253-a-lost-202-that-is-sent-again-undoes-its-retraction.md)
+- [3255. A drop makes a link hold and raises a joined count](bugs/3255-a-drop-makes-a-link-hold-and-raises-a-joined-count.md)
+- [3257. A void skips what is dated just before it](bugs/3257-a-void-skips-what-is-dated-just-before-it.md)
+- [3258. Two fast clocks of five misdate a right node in a split](bugs/3258-two-fast-clocks-of-five-misdate-a-right-node-in-a-split.md)
+- [3261. A fast node misdates claims as it restarts](bugs/3261-a-fast-node-misdates-claims-as-it-restarts.md)
+- [3266. A lone host that stays fast drops young claims](bugs/3266-a-lone-host-that-stays-fast-drops-young-claims.md)
+- [3268. A slow node that restarts in a split loses its claim](bugs/3268-a-slow-node-that-restarts-in-a-split-loses-its-claim.md)
+- [3300. A bad sector in the newest file of the log kept a node down](bugs/3300-a-bad-sector-in-the-newest-log-file.md)
+- [3301. A bad sector in the pool kept a node down](bugs/3301-a-bad-sector-in-the-pool.md)
+- [3302. One flipped bit lost 64 claims](bugs/3302-one-bit-lost-a-frame.md)
+- [3303. Damage at the end of a file of the pool dropped claims in silence](bugs/3303-damage-at-the-end-of-a-pool-file.md)
+- [3304. One flipped bit undid a drop on every node](bugs/3304-a-flipped-bit-undid-a-drop.md)
+- [3305. A restart undid the drop that freed a full disk](bugs/3305-a-restart-undid-a-drop-on-a-full-disk.md)
+- [3306. No rebuild got past a bad sector](bugs/3306-no-rebuild-got-past-a-bad-sector.md)
+- [3307. A kill during a drop on a full disk was taken for a loss](bugs/3307-a-kill-in-a-drop-on-a-full-disk.md)
+- [3308. A bad sector among expired claims stopped all reclaiming](bugs/3308-a-bad-sector-stopped-reclaiming.md)
+- [3309. After damage, a later rebuild undid a drop](bugs/3309-a-rebuild-after-damage-undid-a-drop.md)
+- [3310. A bad last sector of an index column left a node unwritable](bugs/3310-a-bad-last-sector-of-a-column.md)
+- [3402. A restore skips a damaged claim as held](bugs/3402-a-restore-skips-a-damaged-claim.md)
+- [3403. A backup passes a loss while any node is down](bugs/3403-a-backup-passes-a-loss-while-a-node-is-down.md)
+- [3406. A restore passes though its node was emptied midway](bugs/3406-a-restore-into-a-node-that-is-emptied.md)
+- [3408. A backup passes though its node was emptied meanwhile](bugs/3408-a-backup-of-a-node-that-is-emptied.md)
+- [3409. `covers` passes an export with a damaged claim](bugs/3409-covers-passes-a-damaged-export.md)
+- [3410. A policy that was taken back excuses a loss](bugs/3410-a-policy-taken-back-excuses-a-loss.md)
+- [3500. A looser policy forgets what has expired](bugs/3500-a-looser-policy-forgets-what-has-expired.md)
+- [3501. A total drops confirmed findings with room to spare](bugs/3501-a-total-drops-confirmed-findings-with-room-to-spare.md)
+- [3502. An outage reopens a fixed bug whose resolve expired](bugs/3502-an-outage-reopens-a-fixed-bug-whose-resolve-expired.md)
+- [3503. Under a total withdrawing a second resolve reopens a bug](bugs/3503-under-a-total-withdrawing-a-second-resolve-reopens-a-bug.md)
+- [3504. A pending claim's last copy is shed though its joined bug stays](bugs/3504-a-pending-claims-last-copy-is-shed-though-its-joined-bug-stays.md)
+- [3507. A boot with fast clocks drops young claims](bugs/3507-a-boot-with-fast-clocks-drops-young-claims.md)
+- [3508. A slow clock at boot dates 201s that expire at once](bugs/3508-a-slow-clock-at-boot-dates-201s-that-expire-at-once.md)
+- [3509. After a restart a full disk stops expiry](bugs/3509-after-a-restart-a-full-disk-stops-expiry.md)
+- [3510. One full disk ends the wait for an absent node](bugs/3510-one-full-disk-ends-the-wait-for-an-absent-node.md)
+- [3511. The longest grace is no grace](bugs/3511-the-longest-grace-is-no-grace.md)
+- [3520. A returning node drops its claims unshared](bugs/3520-a-returning-node-drops-its-claims-unshared.md)
+- [3521. Both halves of a lab drop their witness](bugs/3521-both-halves-of-a-lab-drop-their-witness.md)
+- [3522. A mistake that is taken back in a split still drops](bugs/3522-a-mistake-that-is-taken-back-in-a-split-still-drops.md)
+- [3523. Half a lab takes a claim on an expired parent](bugs/3523-half-a-lab-takes-a-claim-on-an-expired-parent.md)
+- [3524. A holder that slept says pending for good](bugs/3524-a-holder-that-slept-says-pending-for-good.md)
+- [3525. An absent node's pending claim loses its parent](bugs/3525-an-absent-nodes-pending-claim-loses-its-parent.md)
+- [3527. A restored lab drops what the lost one kept](bugs/3527-a-restored-lab-drops-what-the-lost-one-kept.md)
+- [3528. A drop in the middle of a restore strands the rest](bugs/3528-a-drop-in-the-middle-of-a-restore-strands-the-rest.md)
+- [3553. Python could not publish where a proxy answers `/healthz`](bugs/3553-python-cannot-publish-past-a-204.md)
+- [3554. A slow reply backdates claims](bugs/3554-a-slow-reply-backdates-claims.md)
+- [3557. A pause in an upload was refused as a bad request](bugs/3557-a-pause-in-an-upload-is-a-bad-request.md)
+- [3559. Python called a group's members complete in a split](bugs/3559-python-calls-a-split-groups-members-complete.md)
+- [3560. The Go client altered a method or a link](bugs/3560-the-go-client-alters-a-method.md)
+- [3563. Behind nginx, a node's crash ended an import](bugs/3563-behind-nginx-a-crash-ends-an-import.md)
+- [3600. A read-only token drained a node](bugs/3600-a-read-only-token-drains-a-node.md)
+- [3601. A token in `method` was published](bugs/3601-a-token-in-method-is-published.md)
+- [3602. An attached token was published](bugs/3602-an-attached-token-is-published.md)
+- [3603. MCP read and wrote hidden files through a link](bugs/3603-mcp-reads-hidden-files-through-a-link.md)
+- [3604. MCP's `report` probed folders outside its own](bugs/3604-mcps-report-probes-other-folders.md)
+- [3605. A small SARIF report took gigabytes](bugs/3605-a-small-sarif-report-takes-gigabytes.md)
+- [3606. A stranger's proof took gigabytes to refuse](bugs/3606-a-strangers-proof-takes-gigabytes.md)
+- [3607. `next` had no bound on its reply](bugs/3607-next-has-no-bound-on-its-reply.md)
+- [3608. `fetch` printed a path that it did not write](bugs/3608-fetch-prints-a-path-that-it-did-not-write.md)
+- [3609. Output that ran into a crash log was published](bugs/3609-output-in-a-crash-log-is-published.md)
+- [3610. A password in a SARIF location went into the subject](bugs/3610-a-password-in-a-sarif-location.md)
+- [3611. An agent's dictionaries make each backup kill the node](bugs/3611-an-agents-dictionaries-kill-the-node.md)
+- [3612. One agent's restores take a gigabyte](bugs/3612-one-agents-restores-take-a-gigabyte.md)
+- [3613. An agent fills the disk with dictionaries](bugs/3613-an-agent-fills-the-disk-with-dictionaries.md)
+- [3614. A backup's file of a wrong size crashes a restore](bugs/3614-a-file-of-a-wrong-size-crashes-a-restore.md)
+- [3620. Any agent ended the wait for a restore](bugs/3620-any-agent-ends-the-wait-for-a-restore.md)
+- [3621. MCP attached any file by default](bugs/3621-mcp-attaches-any-file-by-default.md)
+- [3622. An import published passwords in command lines](bugs/3622-passwords-in-command-lines.md)
+- [3725. A slow node's claim expires once that node has left](bugs/3725-a-slow-nodes-claim-expires-once-that-node-has-left.md)
+- [3729. A harmless refill kept two snapshots for good](bugs/3729-a-refill-keeps-snapshots-for-good.md)
+- [3730. A backup takes a rolled-back disk's claims for expired](bugs/3730-a-backup-of-a-rolled-back-disk.md)
+- [4000. A slow site's 201s are dropped at the heal](bugs/4000-a-slow-sites-201s-are-dropped-at-the-heal.md)
+- [4001. A new disk ends the hold on a slow clock's 201s](bugs/4001-a-new-disk-ends-the-hold-on-a-slow-clocks-201s.md)
+- [4002. Of two slow clocks one hold is forgotten](bugs/4002-of-two-slow-clocks-one-hold-is-forgotten.md)
+- [4003. A slow node that boots twice loses its claim](bugs/4003-a-slow-node-that-boots-twice-loses-its-claim.md)
+- [4004. One slow claim stops all expiry](bugs/4004-one-slow-claim-stops-all-expiry.md)
+- [4005. A rolling upgrade stops expiry](bugs/4005-a-rolling-upgrade-stops-expiry.md)
+- [4006. A mistake that was taken back calls live claims expired](bugs/4006-a-mistake-that-was-taken-back-calls-live-claims-expired.md)
+- [4007. A host that boots slow each day stops expiry](bugs/4007-a-host-that-boots-slow-each-day-stops-expiry.md)
+- [4008. A returning node's old relay reopens a fixed bug](bugs/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md)
+- [4009. A node that is away at a finalize undoes a drop](bugs/4009-a-node-that-is-away-at-a-finalize-undoes-a-drop.md)
+- [4010. A stale copy brings a fixed bug back for good](bugs/4010-a-stale-copy-brings-a-fixed-bug-back-for-good.md)
+- [4011. A looser policy succeeds though no peer has it](bugs/4011-a-looser-policy-succeeds-though-no-peer-has-it.md)
+- [4012. Two slow clocks of five lose a majority's 201s](bugs/4012-two-slow-clocks-of-five-lose-a-majoritys-201s.md)
+- [4013. A total's dry run hides the findings that go](bugs/4013-a-totals-dry-run-hides-the-findings-that-go.md)
+- [4014. With half a lab down expiry stops in silence](bugs/4014-with-half-a-lab-down-expiry-stops-in-silence.md)
+- [4036. Dead machines' clocks outvote the running ones](bugs/4036-dead-machines-clocks-outvote-the-running-ones.md)
+- [4060. A node that was away, or a majority that never had the claims, excuses their loss](bugs/4060-other-nodes-excuse-a-loss.md)
+- [4063. Backups and restores across two releases gave advice that could not work](bugs/4063-backups-across-two-releases.md)
+- [4067. Runs that overlap pile up](bugs/4067-overlapping-runs-pile-up.md)
+- [4068. One stale run makes a false loss](bugs/4068-a-stale-run-makes-a-false-loss.md)
+- [4069. A forget believes a slow clock over the lab's](bugs/4069-a-forget-believes-a-slow-clock.md)
+- [4070. An export replaces the last copy of a revocation](bugs/4070-a-lost-revocation-passes.md)
+- [4071. On a slow link each publish asks the time twice](bugs/4071-on-a-slow-link-each-publish-asks-the-time-twice.md)
+- [4072. A drop in the middle of a run tears the snapshot](bugs/4072-a-drop-tears-a-snapshot.md)
+- [4090. Masking a name from code joined two bugs](bugs/4090-masking-a-name-joined-two-bugs.md)
+- [4091. A heading was cut inside its kind](bugs/4091-a-heading-was-cut-inside-its-kind.md)
+- [4092. A function that Go's compiler made was taken for output](bugs/4092-a-generated-go-function-was-taken-for-output.md)
+- [4093. MCP skipped the check of file names](bugs/4093-mcp-skipped-the-check-of-file-names.md)
+- [4094. A folder with a time in its name ended a frame](bugs/4094-a-folder-with-a-time-ended-a-frame.md)
+- [4095. A long repository or base took a gigabyte](bugs/4095-a-long-repository-took-a-gigabyte.md)
+- [4096. Output before a Go frame was still published](bugs/4096-output-before-a-go-frame.md)
+- [4097. Passwords with no `=` still reached a subject](bugs/4097-passwords-with-no-equals-sign.md)
+- [4098. The guard tried every hash as a key](bugs/4098-the-guard-tried-every-hash-as-a-key.md)
+- [4300. A clock that stood still dates claims that expire early](bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md)
+- [4301. Unlived claims fill a restored lab's total](bugs/4301-unlived-claims-fill-a-restored-labs-total.md)
+- [4320. A snapshot could take its records from another node](bugs/4320-records-from-another-opening.md)
+- [4321. A fast clock forgets the whole history](bugs/4321-a-fast-clock-forgets-everything.md)
+- [4360. A search for left-out records undid a drop](bugs/4360-a-search-for-left-out-records-undid-a-drop.md)
+- [4361. A reclaim threw away a damaged frame](bugs/4361-a-reclaim-threw-away-a-damaged-frame.md)
+- [4362. A start wrote over the first claims of a damaged last frame](bugs/4362-a-start-wrote-over-a-cut-frame.md)
+- [4380. A young backlog came twice, once uncompressed](bugs/4380-a-young-backlog-came-twice.md)
+- [4420. A garbled crash report had an empty name](bugs/4420-a-crash-with-an-empty-name.md)
 
 ### Reviews and whole-lab checks
 
