@@ -97,7 +97,7 @@ func (s *Store) ReadBack(from uint64) (next uint64, err error) {
 			return 0, err
 		}
 	}
-	end := s.now().ledger.Extent.Head.Claims
+	end := s.now().ledger.Head.Claims
 	next, err = s.readRecords(from, end)
 	if next >= end {
 		next = 0
