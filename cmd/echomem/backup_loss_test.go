@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,6 +47,74 @@ func TestEachRunFailsAfterALossFromBeforeTheHorizon(t *testing.T) {
 	b.expireAllBut(1)
 	if added := b.add(); added.Lost || added.Claims != 1 {
 		t.Errorf("once they were restored and had expired, it added %+v", added)
+	}
+}
+
+func TestARestoreFromOneFolderSatisfiesAnEarlierOne(t *testing.T) {
+	b := newBackedUp(t)
+	b.observe(10, year(2020))
+	b.add()
+	earlier := b.sound()
+	b.dir += "-later"
+	b.add()
+	b.expectWholeRestore(b.sound(), false)
+	b.expireAllBut(1)
+	if added, err := earlier.Add(t.Context(), b.node, plainRun); err != nil || added.Lost || added.Claims != 1 {
+		t.Errorf("it added %+v: %v", added, err)
+	}
+}
+
+// stepwise starts a run that stops at the end of each pass. Each call of the result lets it go on to the next, or to its end.
+func (b *backedUp) stepwise() (step func() (added backup.Added, ended bool)) {
+	target, err := url.Parse(b.lab.Nodes[0].API)
+	must(b.T, err)
+	stopped, goOn, done := make(chan bool), make(chan bool), make(chan backup.Added)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/backup/bookmarks" {
+			stopped <- true
+			<-goOn
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	b.Cleanup(proxy.Close)
+	go func() {
+		added, err := b.sound().Add(b.Context(), client.New(proxy.URL, b.lab.Nodes[0].Agents[0].Token), plainRun)
+		if err != nil {
+			b.Error(err)
+		}
+		done <- added
+	}()
+	<-stopped
+	return func() (backup.Added, bool) {
+		goOn <- true
+		select {
+		case <-stopped:
+			return backup.Added{}, false
+		case added := <-done:
+			return added, true
+		}
+	}
+}
+
+func TestAnOvertakenRunRepeatsNoSnapshotFromBeforeItBegan(t *testing.T) {
+	b := newBackedUp(t)
+	finish := func(step func() (backup.Added, bool)) (added backup.Added) {
+		for ended := false; !ended; {
+			added, ended = step()
+		}
+		return added
+	}
+	first := b.stepwise()
+	b.add()
+	first()
+	second := b.stepwise()
+	b.observe(1, year(2020))
+	last := b.stepwise()
+	finish(second)
+	last()
+	finish(first) // which repeats the second's
+	if added := finish(last); added.Claims != 1 {
+		t.Errorf("it added %+v", added)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 
 func (*fakeMesh) SetHold(context.Context, string, bool) {}
 
+func (*fakeMesh) TakeBookmarks([]manifest.Bookmark) {}
+
 func (*fakeMesh) Bookmarks() []manifest.Bookmark { return nil }
 
 func (*fakeMesh) PlaceBookmark(context.Context, uint64) manifest.Bookmark {

@@ -24,6 +24,11 @@ func (m *Mesh) Bookmarks() (held []manifest.Bookmark) {
 	return held
 }
 
+// TakeBookmarks takes some whose claims this node has all been given.
+func (m *Mesh) TakeBookmarks(some []manifest.Bookmark) {
+	m.input(func(now time.Duration) { m.machine.Bookmarks(now).Synced(some) })
+}
+
 // PlaceBookmark returns one for all that this node holds, once it would outlast this node's disk or ctx has ended.
 // Its series is as in bookmarks.Place. It is zero if the mesh has stopped.
 func (m *Mesh) PlaceBookmark(ctx context.Context, series uint64) (b manifest.Bookmark) {

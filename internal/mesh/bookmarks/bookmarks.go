@@ -87,7 +87,7 @@ func (t *Table) Kept() (saved, shared bool) { return has(t.saved, t.own), t.shar
 
 // Synced takes those that a peer has told, once this node holds all that the peer then did.
 func (t *Table) Synced(told []manifest.Bookmark) {
-	for _, b := range told[:min(len(told), mostTold)] {
+	for _, b := range told[:min(len(told), mostHeld)] {
 		if !has(t.held, b) && b.At <= clockOf(t.now().Add(mostAhead)) {
 			t.take(b)
 		}

@@ -49,8 +49,9 @@ type Added struct {
 // Add makes a snapshot of a node, and fetches only what the last one lacks.
 func (f *Folder) Add(ctx context.Context, node *client.Client, o AddOptions) (added Added, err error) {
 	var damaged sync.Map
+	found := -1
 	for try := 1; try <= mostTries; try++ {
-		r := &run{AddOptions: o, asked: node, workers: semaphore.NewWeighted(mostWorkers), damaged: &damaged}
+		r := &run{AddOptions: o, asked: node, workers: semaphore.NewWeighted(mostWorkers), damaged: &damaged, found: &found}
 		r.folder, r.node = f, node.With(client.RetryFor(client.DefaultRetryFor))
 		if added, err = r.add(ctx, try == mostTries); !errors.Is(err, errOvertaken) {
 			break
@@ -89,9 +90,12 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	if s.Lab != "" && s.Lab != start.Lab {
 		return Added{}, errOtherLab
 	}
-	// Whichever run ended first in the second try had begun after this one. So its snapshot will do, and runs never queue up.
-	if willDo := last && !r.Repair && !r.AssumeExpired && s.Since != 0 && s.Root.Lacking == 0; !willDo {
-		s.Version, s.Lab = snapshotVersion, start.Lab
+	if *r.found < 0 {
+		*r.found = lastNumber(earlier)
+	}
+	// A snapshot that was begun after this run was will do, so runs never queue up.
+	if willDo := last && !r.Repair && !r.AssumeExpired && s.After > *r.found && s.Root.Lacking == 0; !willDo {
+		s.Version, s.Lab, s.After = snapshotVersion, start.Lab, lastNumber(earlier)
 		r.packing, _ = f.dictionary(s.Packing, nil) // another will do
 		err = r.settle(ctx, &s)
 	}
@@ -157,7 +161,7 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 			return err
 		}
 	}
-	s.RecordsDigest = start.Records
+	s.RecordsDigest, s.Includes = start.Records, start.Bookmarks
 	if err := r.bookmark(ctx, s, start.Bookmarks); err != nil {
 		return err
 	}

@@ -27,9 +27,10 @@ func notAmong(held, wanted []client.Bookmark) []client.Bookmark {
 // seriesOf returns that of the bookmark which a node gets when all of a snapshot has been restored to it.
 func seriesOf(file string) string { return file[strings.LastIndexByte(file, '-')+1:][:16] }
 
-// leaveBookmark does that if the node and the token allow. Otherwise the next run needs to come before the next drop.
-func leaveBookmark(ctx context.Context, node *client.Client, began client.Challenge, series string) error {
-	_, err := node.RestoredSnapshot(ctx, began, series)
+// leaveBookmark does that, with those that it Includes, if the node and the token allow.
+// Otherwise the next run needs to come before the next drop.
+func leaveBookmark(ctx context.Context, node *client.Client, began client.Challenge, s *snapshot) error {
+	_, err := node.RestoredSnapshot(ctx, began, s.series, s.Includes)
 	if client.StatusCode(err) == http.StatusNotFound || client.TypeOf(err) == client.ProblemNotOperator {
 		return nil
 	}

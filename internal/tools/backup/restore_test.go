@@ -88,19 +88,9 @@ func TestAHeaderOfAnyLengthIsRead(t *testing.T) {
 	}
 }
 
-// endless repeats its text.
-type endless string
-
-func (e endless) Read(p []byte) (n int, err error) {
-	for ; n+len(e) <= len(p); n += len(e) {
-		copy(p[n:], e)
-	}
-	return n, nil
-}
-
 func TestAHeaderWithNoEndIsRefused(t *testing.T) {
-	for start, rest := range map[string]endless{`"node":"`: "a", `"records":[`: `"",`, `"other":[[`: "0,"} {
-		header := io.MultiReader(strings.NewReader(`{"format":"echomem-export",`+start), io.LimitReader(rest, 32<<20))
+	for start, rest := range map[string]string{`"node":"`: "a", `"records":[`: `"",`, `"other":[[`: "0,"} {
+		header := io.MultiReader(strings.NewReader(`{"format":"echomem-export",`+start), strings.NewReader(strings.Repeat(rest, 2*mostRecords)))
 		if _, _, err := readHeader(header); !errors.Is(err, errHeaderTooLarge) {
 			t.Errorf("%s%s: %v", start, rest, err)
 		}
