@@ -29,12 +29,12 @@ func (s *server) routePublic() {
 		if err := s.Store.Unwritable(); err != nil && !errors.Is(err, store.ErrFull) {
 			return err
 		}
-		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: reasonOf(c.peers)})
+		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: whyNoReads(c.peers)})
 	})
 
 	public("get-readiness", "/readyz", "Say whether the node answers reads", jsonOf[client.Health](s), func(c *call) error {
 		c.writer.Header().Set("Cache-Control", "no-store")
-		c.stale = false
+		c.stale, c.peers.Held = false, false // all nodes are held together, and a balancer must go on passing publishes and the restore
 		if err := cmp.Or(s.Store.Err(), c.mayRead()); err != nil {
 			return err
 		}

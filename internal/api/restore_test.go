@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/pack/packtest"
 	"tallowreach.example/echomem/internal/pack/parcel"
@@ -70,4 +71,12 @@ func FuzzRestoreFrames(f *testing.F) {
 			t.Errorf("the node has %d claims: %v", n.store.Stats().Claims, err)
 		}
 	})
+}
+
+func TestAHoldShowsInHealthButStopsNoBalancer(t *testing.T) {
+	n := newTestNode(t)
+	n.server.Mesh = &lostMesh{status: mesh.Status{Ready: true, Held: true}}
+	wantProblem(t, n.get("/v1/findings"), http.StatusServiceUnavailable, "")
+	wantFields(t, n.get("/healthz"), http.StatusOK, `{"reason":"`+heldReason+`"}`)
+	wantFields(t, n.get("/readyz"), http.StatusOK, `{"state":"ready"}`)
 }

@@ -16,6 +16,9 @@ func TestABookmarkOutlastsEveryDiskAndComesOnlyWithItsClaims(t *testing.T) {
 	l.start(l.nodes...)
 	l.nodes[0].add(2000, 10)
 	placed := l.nodes[0].mesh.PlaceBookmark(t.Context(), 0)
+	for series := range uint64(10) { // more than each heartbeat has
+		l.nodes[0].mesh.PlaceBookmark(t.Context(), 1+series)
+	}
 	for _, n := range l.nodes {
 		n.stop()
 		n.start(false)

@@ -8,6 +8,7 @@ package bookmarks
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	// A node keeps the latest bookmark of each of the mostHeld newest series, and tells the mostTold newest.
-	mostHeld, mostTold = 64, 8
+	// A node keeps the latest bookmark of each of the mostHeld newest series, and tells the mostTold newest. On a link that
+	// is under newFor old it tells them all, since the peer may have refilled.
+	mostHeld, mostTold, newFor = 64, 8, 30 * time.Second
 	// saveGap separates two saves, unless a caller waits for the second.
 	saveGap = time.Second
 	// A peer's bookmark that is dated further ahead than mostAhead is left for later, or it would outlast all others.
@@ -42,7 +44,9 @@ type Table struct {
 	held, saved []manifest.Bookmark
 	saving      bool
 	saveAt      time.Duration
-	series      uint64
+	// toldSince has the time of the first heartbeat with over mostTold on each link.
+	toldSince map[*links.Link]time.Duration
+	series    uint64
 	// own is the last that was placed here, when the log had head. It is shared once a peer has told it.
 	own    manifest.Bookmark
 	head   uint64
@@ -51,7 +55,7 @@ type Table struct {
 
 // New returns a Table that dates its own by the lab's time, and calls announce when its heartbeats would say something new.
 func New(t *links.Table, c Config, now func() time.Time, announce func()) *Table {
-	return &Table{links: t, now: now, announce: announce, save: c.Save, held: c.Held, saved: c.Held}
+	return &Table{links: t, now: now, announce: announce, save: c.Save, held: c.Held, saved: c.Held, toldSince: map[*links.Link]time.Duration{}}
 }
 
 // Held returns all that this node has.
@@ -66,7 +70,21 @@ func (t *Table) Latest() uint64 {
 }
 
 // Tell returns those for a heartbeat.
-func (t *Table) Tell() []manifest.Bookmark { return t.held[:min(len(t.held), mostTold)] }
+func (t *Table) Tell(l *links.Link) []manifest.Bookmark {
+	if len(t.held) <= mostTold {
+		return t.held
+	}
+	if _, known := t.toldSince[l]; !known {
+		maps.DeleteFunc(t.toldSince, func(l *links.Link, _ time.Duration) bool { return l.Closed() })
+		t.toldSince[l] = t.links.Now()
+	}
+	if t.links.Now() < t.toldSince[l]+newFor {
+		return t.held
+	}
+	return t.newest()
+}
+
+func (t *Table) newest() []manifest.Bookmark { return t.held[:min(len(t.held), mostTold)] }
 
 // Place returns a bookmark for all that this node holds. It is of this process's own series, unless one is given.
 func (t *Table) Place(series uint64) manifest.Bookmark {
@@ -98,7 +116,7 @@ func (t *Table) Synced(told []manifest.Bookmark) {
 func (t *Table) take(b manifest.Bookmark) {
 	held := append(slices.DeleteFunc(slices.Clone(t.held), func(other manifest.Bookmark) bool { return other.Series == b.Series }), b)
 	slices.SortStableFunc(held, func(a, b manifest.Bookmark) int { return cmp.Compare(b.At, a.At) })
-	if t.held = held[:min(len(held), mostHeld)]; has(t.Tell(), b) {
+	if t.held = held[:min(len(held), mostHeld)]; has(t.newest(), b) {
 		t.announce()
 	}
 }

@@ -36,20 +36,24 @@ func hashOf(name string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(name))
 
 func (h *hold) isOf(name string) bool { return h.id>>32 == hashOf(name) }
 
+// Stretch is the log From one position up To another. It Began at a clock, by the lab's time.
+type Stretch struct{ From, To, Began uint64 }
+
 // Table is the holds that one node knows of.
 type Table struct {
 	links    *links.Table
+	now      func() time.Time
 	announce func()
 	holds    []*hold
-	// restored is shared, and so is replaced and never changed. One more stretch has begun at from while it is open.
-	restored *[][2]uint64
-	from     uint64
+	// restored is shared, and so is replaced and never changed. One more stretch has begun while it is open.
+	restored *[]Stretch
+	stretch  Stretch
 	open     bool
 }
 
 // New returns a Table that calls announce when its heartbeats would say something new.
-func New(t *links.Table, announce func()) *Table {
-	return &Table{links: t, announce: announce, restored: new([][2]uint64)}
+func New(t *links.Table, now func() time.Time, announce func()) *Table {
+	return &Table{links: t, now: now, announce: announce, restored: new([]Stretch)}
 }
 
 // Held reports whether this node may have a part of a restore.
@@ -57,8 +61,8 @@ func (t *Table) Held() bool {
 	return t.find(func(h *hold) bool { return !h.ended }) != nil
 }
 
-// Restored returns the latest stretches of the log that came while this node was Held, each from one position up to another.
-func (t *Table) Restored() *[][2]uint64 { return t.restored }
+// Restored returns the latest stretches of the log that came while this node was Held.
+func (t *Table) Restored() *[]Stretch { return t.restored }
 
 // Set places or renews the hold of a named restore, or else ends it. One that is run again, on any node, takes over those of its name.
 func (t *Table) Set(name string, held bool) {
@@ -101,7 +105,7 @@ func (t *Table) add(h *hold) *hold {
 		t.holds = slices.Delete(t.holds, oldest, oldest+1)
 	}
 	if !t.open {
-		t.from, t.open = t.links.Store.Head(), true
+		t.stretch, t.open = Stretch{From: t.links.Store.Head(), Began: uint64(max(0, t.now().UnixMicro()))}, true
 	}
 	t.holds = append(t.holds, h)
 	t.announce()
@@ -171,8 +175,8 @@ func (t *Table) Advance() {
 		return
 	}
 	t.open = false
-	if to := t.links.Store.Head(); to > t.from {
+	if t.stretch.To = t.links.Store.Head(); t.stretch.To > t.stretch.From {
 		earlier := *t.restored
-		t.restored = new(append(slices.Clone(earlier[max(0, len(earlier)+1-most):]), [2]uint64{t.from, to}))
+		t.restored = new(append(slices.Clone(earlier[max(0, len(earlier)+1-most):]), t.stretch))
 	}
 }

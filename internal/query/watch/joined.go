@@ -24,8 +24,8 @@ func (w *Watch) shiftOf(old, v *query.View) *shift {
 	switch w.at.scan {
 	case scanOfRecords:
 		s.before = v.JoiningAt(w.at.Claims, v.AsOf(w.at.before))
-	case scanOfRoots, scanOfRestore:
-		s.before = v.JoiningAt(w.at.claimsBefore(), v.AsOf(w.at.records))
+	case scanOfRoots:
+		s.before = v.JoiningAt(w.at.Claims-1, v.AsOf(w.at.records))
 	case scanOfDrop:
 		s.before = old.Joining()
 	}
@@ -177,6 +177,9 @@ func (w *Watch) examineLinked(s *shift, finding uint64, b *batch) error {
 	}
 	if was != nil && is != nil && !w.isNews(was, is) && (!w.query.Regroups || slices.Equal(was.Members(), is.Members())) {
 		return nil
+	}
+	if history, err := w.isHistory(s.view, finding, w.standingJoined(s.view, finding)); history || err != nil {
+		return err
 	}
 	e := &Event{EventID: w.Position(), Fell: is == nil, Joined: true}
 	err := w.fillJoined(e, s, finding)

@@ -1,33 +1,68 @@
 package watch
 
-import "tallowreach.example/echomem/internal/query"
+import (
+	"cmp"
 
-// A restore brings a bug's old witnesses before its resolve, and the lab never stood between the two. So a watch does not follow
-// those claims one by one. It leaps over them, and tells how each finding differs on the far side.
+	"tallowreach.example/echomem/internal/query"
+)
 
-// LeapOver names the rising stretches of the log that came during restores, each from one seq up to another.
-func (w *Watch) LeapOver(restored [][2]uint64) { w.restored = restored }
+// A restore brings a fixed bug's old witnesses before its resolve, and the lab never stood between the two. So a watch passes over
+// what a finding does during a restore, if all of its claims are older than that, and it meets the threshold neither before nor after.
+// Any other is told in full, since a missed page is worse than a repeated one.
 
-// leap starts a scan if the position is in such a stretch. It returns the seq, at most end, below which claims may be followed.
-func (w *Watch) leap(v *query.View, end uint64) (_ uint64, err error) {
-	for _, stretch := range w.restored {
-		switch from, to := stretch[0], min(stretch[1], end); {
-		case w.at.scan != noScan || to <= w.at.Claims:
-		case w.at.Claims < from:
-			return min(end, from), nil
-		default:
-			w.at.scan, w.at.leaptFrom, w.at.below = scanOfRestore, w.at.Claims, to
-			w.at.Mark, err = v.MarkAt(to)
-			return end, err
+// Stretch is the claims From one seq up To another, which came during a restore that began at a clock.
+type Stretch struct{ From, To, Began uint64 }
+
+// SetRestored names those of the store.
+func (w *Watch) SetRestored(restored []Stretch) { w.restored = restored }
+
+// stretch returns the one that has the claim which is being followed, unless a record or a drop has come since.
+func (w *Watch) stretch(v *query.View) (s Stretch, found bool) {
+	for _, s := range w.restored {
+		if w.at.Claims <= s.From || s.To < w.at.Claims {
+			continue
 		}
+		if w.at.scan != noScan && w.at.scan != scanOfRoots || s.To > v.Head.Claims || w.at.records.Withdrawals != v.SignerTable.Applied() {
+			w.toldInFull = s // a rise may be told now, so its fall must be too
+		}
+		return s, s != w.toldInFull
 	}
-	return end, nil
+	return s, false
 }
 
-// claimsBefore returns how many claims the reader had been told of before a scanOfRoots or a scanOfRestore.
-func (p *position) claimsBefore() uint64 {
-	if p.scan == scanOfRestore {
-		return p.leaptFrom
+// A standing says whether a finding met the threshold among the claims below a seq, and the latest clock of those that bear on it.
+type standing func(end uint64) (met bool, latest uint64, err error)
+
+// isHistory reports whether a finding's event is to be passed over.
+func (w *Watch) isHistory(v *query.View, finding uint64, at standing) (bool, error) {
+	s, found := w.stretch(v)
+	if !found {
+		return false, nil
 	}
-	return p.Claims - 1
+	met, latest, err := at(s.To)
+	if err == nil && !met && finding < s.From {
+		met, _, err = at(s.From)
+	}
+	return !met && latest < s.Began, err
+}
+
+func (w *Watch) standingAlone(v *query.View, finding uint64) standing {
+	return func(end uint64) (bool, uint64, error) {
+		stage, err := v.StageBefore(finding, end)
+		if err != nil {
+			return false, 0, err
+		}
+		f, err := v.Numbers(&stage, v.SignerTable, false)
+		version, versionErr := v.VersionAt(&stage, v.SignerTable)
+		return f.Meets(w.query.Threshold), version.Latest, cmp.Or(err, versionErr)
+	}
+}
+
+func (w *Watch) standingJoined(v *query.View, finding uint64) standing {
+	return func(end uint64) (bool, uint64, error) {
+		side := v.JoiningAt(end, v.SignerTable)
+		f, err := w.standing(side, finding)
+		version, versionErr := side.Version(finding)
+		return f != nil, version.Latest, cmp.Or(err, versionErr)
+	}
 }
