@@ -31,10 +31,11 @@ Faults of the product:
 | `ASlowRootOfACrowdedLab` | When a late first wave came at last, the second root only named claims that it had held for a wave and a grace. Nodes that lacked them waited another grace. | It sends those whole. | This scenario, on 6 seeds of 30 |
 | `NodesThatAnswerAfterARaggedStart` | A pull overtook the publish, so the root only named the claim. | A claim that is pulled alone is sent whole. | `ALoneClaimThatIsPulledSpreadsAtOnce` |
 | The same | The second root repeated a new claim to one new child, the first root, which took that for a wave to all. | It repeats only what the first tree has had a grace to bring. | This scenario, on 2 seeds of 100 |
-| `AnOverloadDuringASplit` | A small pull used up the 800 ms in which a node asks only for a peer that serves no other. Two then shared a peer while another was free, and took 13 s and not 11. | That time does not count, until a large backlog has been seen. | None. This scenario used all of its limit on 1 seed of 30, and now at most 73%. |
+| `AnOverloadDuringASplit` | Small pulls from a peer of the same side used up the 800 ms in which a node asks only for a peer that serves no other. Two then shared one while another was free, and took 13 s and not 11. | After a split a node passes over such pulls. We first only left their time out, and seed 3011 still failed. | This scenario, on 1 seed of 30 |
+| `ALabWhoseQueuesAreInItsSockets` | Flow control holds the lab at what the first root can do. The second root, once late, got most claims both by a wave and as a keeper: 11,000 repeats against 4,000. So it fell further behind, until its watermarks lapsed. | In an overload, a keeper whose group was slow and had many repeats leaves out for 400 ms the blocks that it is not asked about. Its oldest watermark was 3.8 s in nine seeds, and is 2.2 in twelve. | This scenario, on 1 seed of 30 |
 | `TwoDistantSitesKeepUp` | Each packet that was sent again counted against the uplink, so children kept moving. | A heartbeat that was made in time may come 250 ms later. | `AnUplinkIsNotLeftForPacketsThatAreSentAgain` |
 
-These cost a few blocks that come twice, and an audit more in each 30 s of a heal. An uplink whose link is only a little slow is left later. No message changed.
+These cost a few blocks that come twice, and an audit more in each 30 s of a heal. An uplink whose link is only a little slow is left later. In the simulated overload of starved nodes, the p99 of batches went from 720 to 840 ms, and the capacity used from 91% to 95%. None of it was timed on real nodes. No message changed.
 
 Faults of the tests, whose limits are as they were:
 
@@ -44,11 +45,17 @@ Faults of the tests, whose limits are as they were:
 | `ASecondCopyDespiteItsHolder` | The slow holder's delay was drawn from 0 to 1 s. It once answered in 35 ms, and was rightly asked again. | Its disk stops for the whole second. |
 | `ASpareThatIsNoLongerNeededIsDropped` | It counted a link that a root had dialled, for which this node was the spare. | It counts the node's own. |
 | `OnlyYoungClaimsCrossToALaterCut` | The simulated store's `Verify` gave no ids, so an inner node passed on an expired claim that a real one holds back. We first blamed the claim's date, wrongly. | It gives them. The claim is dated a microsecond before the horizon. |
+| `TwoRootsThatCannotMarkAreLeft` | It took the moment in which a cut spreads for the roots' being left behind, when they had already marked for that cut. | They must be behind for 5 s, which count as part of the wait that follows. |
+| `AWithholdingUplinkIsBypassed` | It counted the liar's children after 45.4 s, and a child may try a poor uplink again after 45. | It counts them at 45 s. |
+
+## Wrong guesses
+
+- That the second root's lag was hidden from flow control. Having it report the age of its watermarks changed nothing: it already reports 1 to 3 s, and the worse tree is capped on purpose.
+- That overdue blocks can always go ahead in a frame of their own. A large lab then took one straggler for a late first tree.
 
 ## Still open
 
-**`ALabWhoseQueuesAreInItsSockets`**, on about 1 seed in 30. Flow control holds the lab at what the first root can do. The second root has the same processor and more repeats, so it drifts behind, until its own watermarks lapse.
-We guessed that its lag was hidden from flow control, and had it report the age of its watermarks. That changed nothing in nine seeds: it already reports 1 to 3 s, and the worse tree is capped on purpose, so that one slow root slows only itself.
-What is left to try is to have such a root shed its keeper's work.
+**`AFloodOfAFastLab`** fails on about 1 seed in 60. All its nodes are equally fast, so a queue that the onset leaves at the leaves hardly drains. Flow control acts only once the median node is 225 ms behind.
+That is the cause of [818](818-overload-tests-fail-on-some-seeds.md), and a lower target would cure both, at a cost in speed. Keeping the least trip from rising while the lab is behind changed nothing.
 
-**`AFloodOfAFastLab`** was not traced. It passed on 30 new seeds with over a tenth to spare.
+**`APolicyHardlySlowsAHeal`** was not traced.

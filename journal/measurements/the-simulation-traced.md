@@ -15,5 +15,26 @@ Scenarios that failed on every seed, because the rules of expiry were being chan
 | That, with the first fixes | All but `AThousandNodes`, on 1 and most on 2 | `TwoDistantSitesKeepUp` | 1 |
 | | Six cheap ones, on 2001 to 2100 | `NodesThatAnswerAfterARaggedStart` | 2029, 2082 |
 | | | `OnlyYoungClaimsCrossToALaterCut` | 2009 |
+| | The 105 that take 0.5 to 3 s, on 3001 to 3027 | `AFloodOfAFastLab` | 3018 |
+| | | `AnOverloadDuringASplit` | 3011 |
+| | | `TheFirstRootSendsOnAFewBlocks` | 3026, by a fault of one of those fixes |
+| | | `TwoRootsThatCannotMarkAreLeft` | 3011, 3014 |
+| About d5fbd333 | The 60 dearest but `AThousandNodes`, on 4001 and 4002 | `AWithholdingUplinkIsBypassed` | 4002 |
+| f9afb163, with the keeper's fix | The same, on 4003 to 4008 | | None |
+
+## Rules that are caught by luck
+
+Each rule was switched off on seed 1 and on seeds 11 to 16, at about 6738b0f1. Those that take over 4 s ran on fewer.
+
+| Rule | Missed on | Now | Then missed on |
+| --- | --- | --- | --- |
+| A cut waits for those heard within the grace | All: half a lab no longer drops | Its scenario is `TheGraceForAnAbsentNode` | 0 of 20 |
+| A node compares again after a cut | All: the holder of the copy told of the parent | No node tells | 0 of 20 |
+| What another pull fetches is waited for | 7 of 20 | A case with slow children | 1 of 20 |
+| A node that is not ready passes no backlog on | 3 of 6 | Three moments, since a search has the same effect | 0 of 20 |
+| A handover is tried again | 1 of 6 | The audit cannot use up the error | 0 of 20 |
+| A drain takes no zone twice | 1 of 6 | 16 cases and not 8 | 0 of 20 |
+| A filling node pools nothing; a peer at a later cut is not spared | 2 of 20 each | Open | |
+| A heal starts a search; a keeper makes an ephemeral node's receipts; a new root repeats; being held back starts a search; nodes stay ready until watermarks are back | 1 of about 7 each | Open | |
 
 Topic: Tests
