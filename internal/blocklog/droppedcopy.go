@@ -26,12 +26,53 @@ func (l *Log) loadDropped() error {
 	d, err := l.readDropped(droppedName)
 	if first := err; isLost(first) {
 		d, err = l.readDropped(droppedCopyName)
-		if errors.Is(first, fs.ErrNotExist) && errors.Is(err, fs.ErrNotExist) {
+		if !errors.Is(first, fs.ErrNotExist) || !errors.Is(err, fs.ErrNotExist) {
+			l.dropsDoubt = fmt.Errorf("%s: %w", filepath.Join(l.dir, droppedName), ErrDropsLost)
+		}
+		if isLost(err) {
 			err = nil
-		} else if isLost(err) {
-			err = fmt.Errorf("%s: %w", filepath.Join(l.dir, droppedName), ErrDropsLost)
 		}
 	}
+	l.dropped.Store(d)
+	return err
+}
+
+// DropsDoubt returns ErrDropsLost if Open could not read the list of dropped records, and reports whether it has taken the copy.
+// That may be behind, since earlier releases drop without writing it. The caller must vouch for it, Restate the list, or give up.
+func (l *Log) DropsDoubt() (fromCopy bool, doubt error) {
+	return l.dropsDoubt != nil && !l.dropped.Load().isNone(), l.dropsDoubt
+}
+
+// Restate makes the list again, with a serial and a tally: of the records before end, all are dropped but those whose
+// positions held gives. Call it straight after Open. MendDropped then writes it.
+func (l *Log) Restate(serial, tally uint64, end Position, held func(Span) ([]Position, error)) error {
+	d := &dropped{serial: serial, note: l.Note(), end: end, tally: tally}
+	l.dropped.Store(new(dropped))
+	var err error
+	d.spans, err = gatherSpans(nil, func(add func(Span)) error {
+		for _, s := range l.segments() {
+			positions, err := held(s.Span)
+			if err != nil {
+				return err
+			}
+			var run Span
+			err = l.Scan(s.overlap(Span{0, end}), func(r Record, afterDamage bool) error {
+				if i, found := slices.BinarySearch(positions, r.Position); found || afterDamage && i < len(positions) && positions[i] < r.End() {
+					return nil
+				} else if r.Position != run.To {
+					add(run)
+					run.From = r.Position
+				}
+				run.To = r.End()
+				return nil
+			}, func(Gap) error { return nil })
+			if err != nil {
+				return err
+			}
+			add(run)
+		}
+		return nil
+	})
 	l.dropped.Store(d)
 	return err
 }
@@ -84,7 +125,7 @@ func (l *Log) MendDropped(report func(problem string)) error {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
 	d := l.dropped.Load()
-	if d.isNone() || l.proposed != nil {
+	if d.isNone() && l.dropsDoubt == nil || l.proposed != nil {
 		return nil
 	}
 	_, firstErr := l.readDropped(droppedName)

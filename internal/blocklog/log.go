@@ -68,7 +68,8 @@ type Log struct {
 	dropped  atomic.Pointer[dropped]
 	proposed *dropped
 	// copied is what the second file of dropped records has been brought up to.
-	copied *dropped
+	copied     *dropped
+	dropsDoubt error
 
 	rewriting sync.Mutex // held for a Reclaim or a Pack; guards the next two
 	unsettled bool

@@ -75,10 +75,13 @@ func (l *Log) live(s *segment) int64 { return l.livePlain(s) * s.size.Load() / m
 func (l *Log) mostWasteful(except map[*segment]bool) (worst *segment) {
 	var worstShare, waste, size float64
 	for _, s := range l.segments() {
+		if l.awaitsMender(s) {
+			continue
+		}
 		dead := float64(l.dropped.Load().bytesIn(s.Span))
 		share := dead / float64(max(s.plainSize(), 1))
 		waste, size = waste+dead, size+float64(s.plainSize())
-		if share > worstShare && !except[s] && !l.awaitsMender(s) {
+		if share > worstShare && !except[s] {
 			worst, worstShare = s, share
 		}
 	}

@@ -66,7 +66,7 @@ func TestAStoreWithPeersGetsOverABadSectorOrBitInAnyOneFile(t *testing.T) {
 			return !s.Mending()
 		})
 		must(t, errors.Join(s.checkpoints.take(), s.Close()))
-		w.keepsItsDrop(w.mustOpenNode(fs, false), slices.Concat(kept, later))
+		w.keepsItsDrop(w.mustOpenNode(fs, true), slices.Concat(kept, later))
 	}
 	for _, path := range sound.Files("data") {
 		size := sizeOfFile(t, sound, path)
@@ -130,4 +130,58 @@ func TestAReclaimThrowsAwayNoClaimThatCouldBeSalvaged(t *testing.T) {
 	s = w.mustOpenNode(fs, false)
 	settle(t, s)
 	w.equal("held", s.Stats().Claims, uint64(len(kept)-500))
+}
+
+func TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed(t *testing.T) {
+	for _, dir := range []string{logDir, pendingDir} {
+		for _, restarts := range []bool{true, false} {
+			w, fs := newWorld(t, 1, 4), disktest.New()
+			s, claims := w.mustOpenNode(fs, true), w.loners(160, 200)
+			ingestSingly(t, s, slices.Concat(claims, w.orphans(60))...)
+			must(t, s.Close())
+			removeIndexOf(t, fs)
+			path := fileOf(fs, dir, 0)
+			content, err := disk.ReadFile(fs, path)
+			must(t, err)
+			spoilt := withBadSector(t, fs, path, 5000)
+			s = w.mustOpenNode(spoilt, true)
+			setLost(t, s, false)
+			must(t, s.TakeLeftOut(t.Context(), 0))
+			eventually(t, func() bool { return !s.Mending() })
+
+			if restarts {
+				must(t, s.Close())
+				s = w.mustOpenNode(fs, true)
+			} else {
+				file, err := spoilt.OpenFile(path, false)
+				must(t, err)
+				_, err = file.WriteAt(content, 0) // which ends the error
+				must(t, errors.Join(err, file.Close()))
+			}
+			must(t, drop(s, claims[159:]))
+			if s.LeftOut() > 0 {
+				must(t, s.TakeLeftOut(t.Context(), 0))
+			}
+			w.equal(fmt.Sprint("held and pending, for ", dir, " with a restart ", restarts), []int{int(s.Stats().Claims), s.Waiting()}, []int{159, 60})
+		}
+	}
+}
+
+func TestABadSectorThatARebuildHasPassedIsGivenUpOnceItsNeighboursExpire(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, claims := w.mustOpenNode(fs, true), w.loners(300, 200)
+	ingestSingly(t, s, claims...)
+	must(t, s.Close())
+	removeIndexOf(t, fs)
+	s = w.mustOpenNode(withBadSector(t, fs, fileOf(fs, logDir, 0), 5000), true)
+	ingest(t, s, claims...)
+	setLost(t, s, false)
+	for _, doomed := range [][]*made{nil, claims[2:], claims[1:2]} {
+		must(t, drop(s, doomed))
+		if s.LeftOut() > 0 {
+			must(t, s.TakeLeftOut(t.Context(), 0))
+		}
+	}
+	eventually(t, func() bool { return s.Stats().LogBytes < 2000 })
+	w.holdsExactly(s, claims[:1])
 }

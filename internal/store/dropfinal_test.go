@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -67,6 +68,7 @@ func TestEitherListOfDroppedClaimsMendsTheOther(t *testing.T) {
 		}
 	}
 	must(t, errors.Join(flipLastBit(fs, lists[0]), flipLastBit(fs, lists[1])))
+	removeIndexOf(t, fs)
 	if _, err := Open(w.asNode(fs)); !errors.Is(err, blocklog.ErrDropsLost) || !strings.Contains(err.Error(), "remove that file and its copy") {
 		t.Fatalf("with both damaged, opening gave %v", err)
 	}
@@ -160,4 +162,40 @@ func TestASearchForWhatWasLeftOutBringsBackNothingThatIsBeingDropped(t *testing.
 	_ = s.TakeLeftOut(t.Context(), 0) // it is tried again
 	must(t, errors.Join(s.Settle(), s.TakeLeftOut(t.Context(), 0)))
 	w.keepsItsDrop(s, claims[10:])
+}
+
+// An earlier release leaves the list with no copy, or with one of an earlier drop.
+func TestAListOfDroppedClaimsIsMadeAgainFromTheIndex(t *testing.T) {
+	const list, itsCopy = "data/log/dropped", "data/log/dropped-copy"
+	for _, stale := range []bool{false, true} {
+		w := newWorld(t, 1, 4)
+		fs, kept := w.halfDropped(t)
+		earlier, err := disk.ReadFile(fs, itsCopy)
+		s := idle(open(t, w.asNode(fs)))
+		must(t, errors.Join(err, drop(s, kept[:2]), s.Close(), flipLastBit(fs, list), fs.Remove(itsCopy)))
+		if stale {
+			must(t, disk.WriteAtomic(fs, itsCopy, earlier))
+		}
+		bare := fs.Kill()
+		removeIndexOf(t, bare)
+		_, err = Open(w.asNode(bare))
+		w.equal("refused with no index", errors.Is(err, blocklog.ErrDropsLost), true)
+
+		must(t, open(t, w.asNode(fs)).Close())
+		removeIndexOf(t, fs)
+		s = open(t, w.asNode(fs))
+		w.equal("lost", s.Lost(), false)
+		w.holdsExactly(s, kept[2:])
+	}
+}
+
+func TestADroppedClaimIsNotSalvagedAgain(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs, kept := w.packedLoners(t, false)
+	spoil(t, fs, logDir, kept[700])
+	s := open(t, w.asNode(fs))
+	settle(t, s)
+	setLost(t, idle(s), false)
+	must(t, errors.Join(drop(s, kept[700:701]), s.TakeLeftOut(t.Context(), 0)))
+	w.keepsItsDrop(s, slices.Delete(kept, 700, 701))
 }

@@ -15,6 +15,7 @@ import (
 // alone, where no peer and no handover finds it.
 //
 // Invariant: the manifest has LeftOut from before the index passes over such a record until every one has been taken again.
+// It also stays while the disk refuses a part of the log that may have some, so that each start reads there again.
 
 var (
 	errPurgedMeanwhile  = errors.New("the pool was purged while the log was being read")
@@ -72,7 +73,7 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 		blocks, bytes = nil, 0
 		return err
 	}
-	err := s.scanLog(func(r blocklog.Record) error {
+	hidden, err := s.scanLog(func(r blocklog.Record) error {
 		_, id, err := claim.DecodeInPlace(r.Payload)
 		if err != nil {
 			return err
@@ -99,7 +100,7 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	defer s.marking.Unlock()
 	if s.LeftOut() != atStart {
 		return errPurgedMeanwhile
-	} else if left == 0 {
+	} else if left == 0 && !hidden {
 		if err := s.manifest.Update(func(r *manifest.Record) { r.LeftOut = false }); err != nil {
 			return err
 		}

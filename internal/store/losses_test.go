@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/store/pool"
 )
 
 func removeIndexOf(t *testing.T, fs disk.FS) { must(t, disk.RemoveAll(fs, "data/"+indexDir)) }
@@ -229,4 +230,19 @@ func TestAnAncestorThatTheListHadNoRoomForBringsBackItsDescendants(t *testing.T)
 	w.equal("looked for", s.LeftOut() > 0, true)
 	must(t, s.TakeLeftOut(t.Context(), w.now()))
 	w.equal("held", s.Stats().Claims, uint64(2))
+}
+
+func TestWhatTheLastCutKeptDoesNotExpireOnItsWayBackThroughThePool(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs, kept := w.packedLoners(t, false)
+	s := open(t, w.asNode(fs))
+	ingest(t, s, w.derive(1, "a conclusion", kept[700]))
+	must(t, s.Close())
+	removeIndexOf(t, fs)
+	spoil(t, fs, logDir, kept[700])
+	o := w.asNode(fs)
+	o.Opened = func(s *Store) { s.SetExpired(func(*pool.Waiting, []uint64, uint64) bool { return true }) }
+	s = open(t, o)
+	settle(t, s)
+	w.equal("held", s.Stats().Claims, uint64(len(kept)+1))
 }

@@ -50,7 +50,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 		unpaced = 0
 		return pause.For(ctx, tick)
 	})
-	if err != nil {
+	if err := errors.Join(err, s.rereadPool(false)); err != nil {
 		return err
 	}
 	mended := func(problem string) { s.options.Log.Warn("repairing the store", "problem", problem) }

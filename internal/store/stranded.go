@@ -152,7 +152,7 @@ func (s *Store) findStranded(ctx context.Context, lapsed func(clock uint64) bool
 		return err
 	}
 	found := map[claim.ID]bool{}
-	err = s.scanLog(func(r blocklog.Record) error {
+	_, err = s.scanLog(func(r blocklog.Record) error {
 		_, id, err := claim.DecodeInPlace(r.Payload)
 		if err != nil {
 			return err
@@ -194,7 +194,7 @@ func (s *Store) recallUnlisted(ctx context.Context) error {
 	if len(s.manifest.Record().Stranded) < mostStranded {
 		return nil
 	}
-	return s.eachStray(ctx, func(blocklog.Span) {}, func(l ledger.State, stray *ledger.Held) error {
+	return s.eachStray(ctx, func(ledger.State, blocklog.Gap) error { return nil }, func(l ledger.State, stray *ledger.Held) error {
 		missing, err := l.Missing(append(slices.Clip(stray.Parents), stray.ID))
 		if err != nil || !slices.Equal(missing, []claim.ID{stray.ID}) || s.pool.Holds(&stray.ID) {
 			return err

@@ -24,6 +24,9 @@ type strays struct {
 	unsaved bool
 	// spare has, in order, those whose claims are known to have had another record. The next drop takes them.
 	spare []blocklog.Span
+	// gaps has the damage in which no held claim lies. What is salvaged from it, or fetched again, lies later in the log,
+	// so it goes with the first drop that takes anything later. Until then a disk's error has time to pass.
+	gaps []blocklog.Span
 }
 
 // add covers one more span.
@@ -47,6 +50,19 @@ func (all *strays) now() (spans, spare []blocklog.Span) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return slices.Clone(all.spans), all.spare
+}
+
+// goingWith returns those that a drop takes, whose last record ends at a position.
+func (all *strays) goingWith(end blocklog.Position) []blocklog.Span {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return append(slices.DeleteFunc(slices.Clone(all.gaps), func(gap blocklog.Span) bool { return gap.To >= end }), all.spare...)
+}
+
+// mayHide reports whether a gap is the disk's error, which may pass, over records that no index has.
+func (all *strays) mayHide(g blocklog.Gap) bool {
+	spans, _ := all.now()
+	return g.Unread != nil && slices.ContainsFunc(spans, func(span blocklog.Span) bool { return span.From < g.To && g.From < span.To })
 }
 
 // recallStrays comes before the replay. An earlier release noted only that damage had left some, somewhere.
@@ -80,7 +96,7 @@ func (s *Store) saveStrays() error {
 }
 
 // eachStray calls fn for each, in order, and gap for the damage among them. It reads nothing in a store that has none.
-func (s *Store) eachStray(ctx context.Context, gap func(blocklog.Span), fn func(ledger.State, *ledger.Held) error) error {
+func (s *Store) eachStray(ctx context.Context, gap func(ledger.State, blocklog.Gap) error, fn func(ledger.State, *ledger.Held) error) error {
 	spans, _ := s.strays.now()
 	var reached blocklog.Position
 	for _, span := range spans {
@@ -90,10 +106,7 @@ func (s *Store) eachStray(ctx context.Context, gap func(blocklog.Span), fn func(
 			if err != nil {
 				return err
 			}
-			return recovery.Scan(s.log, span, s.checker.isSigned, func(g blocklog.Gap) error {
-				gap(g.Span)
-				return nil
-			}, func(r blocklog.Record) (err error) {
+			err = recovery.Scan(s.log, span, s.checker.isSigned, func(g blocklog.Gap) error { return gap(l.State, g) }, func(r blocklog.Record) (err error) {
 				if _, found := slices.BinarySearch(indexed, r.Position); found || r.Position == 0 || ctx.Err() != nil {
 					return ctx.Err()
 				}
@@ -103,11 +116,13 @@ func (s *Store) eachStray(ctx context.Context, gap func(blocklog.Span), fn func(
 				}
 				return fn(l.State, &stray)
 			})
-		})
-		if err != nil && !isUnread(err) { // the mender has that file, and it holds up no other
+			if isUnread(err) { // the mender has that file, and it holds up no other
+				return gap(l.State, blocklog.Gap{Span: span, Unread: err})
+			}
 			return err
-		} else if err != nil {
-			gap(span)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -115,10 +130,19 @@ func (s *Store) eachStray(ctx context.Context, gap func(blocklog.Span), fn func(
 
 // findSpareStrays comes before each drop, while the ledger still has the claims that are to go.
 func (s *Store) findSpareStrays(ctx context.Context) error {
-	var spans, spare []blocklog.Span
+	var spans, spare, gaps []blocklog.Span
+	unread := false
 	cover := func(span blocklog.Span) { spans = covering(spans, span) }
 	before, known := s.strays.now()
-	err := s.eachStray(ctx, cover, func(l ledger.State, stray *ledger.Held) error {
+	err := s.eachStray(ctx, func(l ledger.State, g blocklog.Gap) error {
+		cover(g.Span)
+		held, err := l.PositionsIn(g.Span)
+		if len(held) == 0 {
+			gaps = append(gaps, g.Span)
+		}
+		unread = unread || g.Unread != nil
+		return err
+	}, func(l ledger.State, stray *ledger.Held) error {
 		span := blocklog.Span{From: stray.Record.Position, To: stray.Record.End()}
 		cover(span)
 		for len(known) > 0 && known[0].From < span.From {
@@ -133,8 +157,12 @@ func (s *Store) findSpareStrays(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !unread && s.manifest.Record().LeftOut {
+		s.leftOut.CompareAndSwap(0, 1) // the error has passed, or its gap has gone
+	}
 	s.strays.mu.Lock()
 	defer s.strays.mu.Unlock()
+	s.strays.gaps = gaps
 	s.strays.spans, s.strays.spare, s.strays.unsaved = spans, spare, s.strays.unsaved || !slices.Equal(spans, before)
 	return nil
 }

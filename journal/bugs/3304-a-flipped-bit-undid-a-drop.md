@@ -4,6 +4,6 @@ A model that tested from outside found it. After a bit flipped in one node's `lo
 
 **Cause.** A damaged list counted as an empty one, so the rebuild accepted whatever had not been reclaimed.
 
-**Fix.** The list has a copy, and a store with neither refuses to open. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
+**Fix.** The list has a copy, and can be made again from the index. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestEitherListOfDroppedClaimsMendsTheOther`, which failed before the fix.

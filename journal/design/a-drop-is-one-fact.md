@@ -14,12 +14,13 @@ How many claims had been dropped was kept apart, in the manifest. After a kill i
 
 | Option | Why, or why not |
 | --- | --- |
-| Make the list again from the index | The index lacks the horizon, and is gone in every rebuild. |
+| Make the list again from the index | The index lacks the horizon, and is gone in every rebuild. So it is only the last resort. |
 | Both copies in one file | The last release could not read it, so it would have to wait for a feature level. One sector would often hold both. |
 | Propose and adopt both files | A drop on a full disk would need twice the room. |
 | **A second file, written afterwards** | If it would take over a quarter of the free room, the old copy is removed instead, and the reclaim writes a new one. |
 
-If neither is sound the store refuses to open, and says how to refill it. Going on would give wrong counts on every node.
+The last release drops without writing the copy, so a copy counts only if the index has its serial (4124). Otherwise the list is made again from the index (4125), and the node has its horizon back at the next cut.
+With no index, the copy counts unless the manifest knows of a later drop. Failing that the store refuses to open, and says how to refill it. Going on would give wrong counts on every node.
 
 **The count is in the list,** as a last span of no length, which the last release passes over. So it changes in the same rename as the records, and needs no feature level. The manifest is flushed before the
 proposal, so every dropped record lies before the position that it notes. A rebuild then finds exactly as many claims there as were noted, or fewer if some are lost. A list from an earlier release gets its count at the first start.
@@ -34,7 +35,7 @@ and every stray whose claim is held elsewhere in the log goes with the drop. A s
 
 - Each drop that takes claims has two more flushes, and the list takes twice the room.
 - A store that an earlier release marked as damaged reads its whole log once, before its first drop. One with stranded records rereads their files before each.
-- A node whose only list is damaged before its first start on this release must be refilled.
+- A node whose only list is damaged must be refilled if it has no sound index, or has records that are left out of it.
 
 ## What is left
 

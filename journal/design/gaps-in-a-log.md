@@ -24,6 +24,8 @@ One flipped bit now costs 0 claims of 6,000, where it cost 64. A 4 KiB sector co
 
 If a drop has taken any record of the gap, a claim is kept only if its position is certain and not dropped. Otherwise salvage would undo drops. Dropped records are at most a twentieth of a log.
 
+The gap itself is dropped with the first drop that takes a later record, or its claims would be salvaged again (4123). Until the next cut, nothing that a replay has put in the pool expires there (4122).
+
 The node still reports a loss, since the count of what it flushed no longer matches in place. A lab of one needs `found --again` or a restore even if every claim came back.
 
 ### A tear, or damage?
@@ -47,9 +49,11 @@ A damaged end is no longer cut off. The first version therefore found the same l
 
 With peers, a sector that gives EIO reads as zeros, in the log and the pool, at a start and in a rebuild. The error may pass, so nothing is thrown away for it:
 
-- The log is read once more when the node is up, and whatever is then readable is accepted.
 - A file of the log is written anew only when the claims that the index has in it are back, and, if none lay in the damage, only once no loss is outstanding.
-- A file of the pool is renamed to `.unread`.
+- A sector that a replay could not read is tried again at each start and before each drop. It is given up with the first drop that takes a later record, since that may be a copy of one beneath it.
+- A sector of the pool is tried at each start, by each sweep, and for the last time before the next drop. Its file is then renamed to `.unread`.
+
+The first version tried the log once, and the pool never. A tester lost claims to an error that lasted six seconds (4120, 4121).
 
 With no peers the store refuses to open, and prints the commands that give up the sector. Going on unasked would turn a loose cable into a loss. Followed on btrfs, that advice left 3,949 claims of 4,000, and a store that `verify` called sound.
 
@@ -58,7 +62,8 @@ A reclaim passes over a damaged file, and comes back when the mender has replace
 ## Costs
 
 - An unreadable *last* sector of the newest file counts as a loss even after a clean stop, so that node catches up before it answers.
-- A damaged file keeps its expired claims' room while the node has a loss outstanding.
+- A damaged file keeps its expired claims' room while the node has a loss outstanding, or a sector that it has yet to give up.
+- Until then each start reads the whole log in the background for a sector of the log, and catches up for one of the pool. Without a policy that lasts until the disk is replaced.
 - The second flush took the median 201 from 4.3-5.2 ms to 8.0-9.3, and its p99 from 27-34 ms to 35-56. CPU a claim was 153-158 µs, and is 157-162.
   That is `echomem load --nodes 8 --duration 15s --burst 1`, three runs of each in turn, on three cores and one ext4 disk of a busy machine. A slow disk's wait doubles.
 

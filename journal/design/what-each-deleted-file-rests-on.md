@@ -13,11 +13,12 @@ This lists every place in the store, the log, the pool and the index that delete
 | `writeTrailer` | Whatever follows the last entry | That is an old trailer, or is what `shortenPacked` has replaced. | It could be the start of a frame (4362). |
 | `writeHeader`, `writeTables` | A damaged header or table | Its content is fixed, or in the other table. The file was read without error. | |
 | `Adopt`, `Settle` | The list of dropped records | The new one has all of it, and the log and the manifest are flushed beyond it. | The count of claims changed apart from it (1520, 3307). |
+| `Restate`, `MendDropped` | A damaged list | The index matches the log, and no record is left out of it. | |
 | `saveDropped` | Spans of that list | Their files have been durably replaced. | |
 | `copyDropped` | The list's copy | The list is durable. | There was none (3304). |
 | `swap`, for `Reclaim` | Files with dropped records | The list has them, no reader is older than the drop, and the survivors' file is flushed and named. The scan met no damage. | Damage went too, with claims that could be salvaged (4361). An unreadable sector stopped it all (3308). |
 | `swap`, for `Pack` | Loose files | The new file has been read back and compared. The scan met no damage. | Damage at the end of a plain file was not seen (as in 3303). |
-| `swap` and `insert`, for `Mend` | A damaged file | The new one has every position that the index has. If none lay in the damage, no loss is outstanding. | |
+| `swap` and `insert`, for `Mend` | A damaged file | The new one has every position that the index has. If none lay in the damage, no loss is outstanding, and no sector is still to be tried again. | It was tried only once (4120). |
 | `swap`, for `Revive` | Files with hidden claims | Those are appended again and flushed, and the folder lists `undo`. | Any error stood for that file (3103). |
 | `shortenPacked`, `truncate`, `cutAt` | The end of a file | A durable file stands for that range. | |
 | `openSegments` | A file within another's range | A file gets its name only once it is whole and flushed. | |
@@ -31,7 +32,7 @@ This lists every place in the store, the log, the pool and the index that delete
 
 | Where | What goes | The fact | Found |
 | --- | --- | --- | --- |
-| `Compact`, `Log.Remove` | Old files | Their live blocks are copied, both logs are flushed, and the manifest no longer counts them. Any gap has been judged. One that the disk refused is only renamed. | A gap at a file's end was never judged (3303). |
+| `Compact`, `Log.Remove` | Old files | Their live blocks are copied, both logs are flushed, and the manifest no longer counts them. Any gap has been judged. One that the disk refused stays until the next drop, and is then only renamed. | A gap at a file's end was never judged (3303). |
 | `Forget` | The records of blocks that have left | Both logs are flushed. | On a full disk they stayed live (3305). |
 | `forgetSpentDrops` | The pool's list of those | Every file that it bears on is durably gone. | |
 | `PurgePending` | Waiting blocks | The operator asked. | |

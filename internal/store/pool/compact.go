@@ -20,6 +20,9 @@ var ErrNoRoom = errors.New("no room to compact the pool")
 func (p *Pool) Wasteful(besides int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for _, span := range p.unread { // whose files stay
+		besides += p.log.FileAt(span.From).Bytes()
+	}
 	return p.log.Bytes() > 2*p.stored+besides
 }
 
@@ -78,6 +81,7 @@ func (p *Pool) Compact(ctx context.Context, syncAccepted func() error, free func
 	seal := p.log.Seal()
 	p.appending.Unlock()
 	var emptied []blocklog.Extent
+	spared := false
 	remove := func() error {
 		if len(emptied) == 0 {
 			return nil
@@ -106,9 +110,16 @@ func (p *Pool) Compact(ctx context.Context, syncAccepted func() error, free func
 				return err
 			}
 		}
-		emptied = append(emptied, f.Extent)
+		if len(p.unreadIn(&f)) > 0 {
+			spared = true
+		} else {
+			emptied = append(emptied, f.Extent)
+		}
 	}
-	return remove()
+	if err := remove(); err != nil || !spared {
+		return err
+	}
+	return p.forget(syncAccepted)
 }
 
 // move copies a batch of those of some slots' blocks that still lie in a span, and returns the other slots.
@@ -149,6 +160,10 @@ func (p *Pool) move(slots []Slot, from blocklog.Span) (rest []Slot, err error) {
 func (p *Pool) Forget(syncAccepted func() error) error {
 	p.compacting.Lock()
 	defer p.compacting.Unlock()
+	return p.forget(syncAccepted)
+}
+
+func (p *Pool) forget(syncAccepted func() error) error {
 	p.appending.Lock()
 	files := p.files(^blocklog.Position(0), func(string) bool { return true })
 	var dead []blocklog.Span
@@ -173,7 +188,7 @@ func (p *Pool) Forget(syncAccepted func() error) error {
 
 // appendDead appends the spans around a file's live blocks.
 func (p *Pool) appendDead(dead []blocklog.Span, f *file) []blocklog.Span {
-	var live []blocklog.Span
+	live := p.unreadIn(f)
 	for _, slot := range f.slots {
 		if e := p.entryAt(slot); e.position != 0 {
 			live = append(live, blocklog.Span{From: e.position, To: e.position + blocklog.Position(e.size) + blocklog.RecordOverhead})

@@ -48,14 +48,17 @@ func (s *Survey) Recover(indexed blocklog.Position) error {
 	return s.Pool.Recover(0, blocklog.Position(f.Pool.To))
 }
 
-// ReadPool calls fn for each sound record of the pool's log.
-func (s *Survey) ReadPool(fn func(blocklog.Record) error) error {
+// ReadPool calls fn for each sound record of the pool's log, and unread for each part that the disk refuses.
+func (s *Survey) ReadPool(unread func(blocklog.Span), fn func(blocklog.Record) error) error {
 	if poolLacks(s.Pool, s.Found.Outer.Flushed) {
 		s.findings.PoolHasGap, s.findings.PoolLost = true, true
 		s.Report(manifest.ErrPoolLost.Error())
 	}
 	return Scan(s.Pool, blocklog.Onward(0), s.Signed, func(g blocklog.Gap) error {
 		s.findings.PoolHasGap = true
+		if g.Unread != nil {
+			unread(g.Span)
+		}
 		if f := s.Found.Outer.Flushed; f == nil || uint64(g.From) < f.Pool.To || !g.Torn() {
 			s.findings.PoolLost = true
 			s.reportGap(s.Pool, g)
