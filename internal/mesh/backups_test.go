@@ -62,8 +62,8 @@ func TestANodeAnswersOnlyBeforeARestoreOrWithAllOfIt(t *testing.T) {
 	wantNoPart := func(nodes ...*node) (held bool) {
 		for _, n := range nodes {
 			status := n.mesh.Status()
-			if claims := n.store.Stats().Claims; status.Ready && !status.Held && claims != 3000 {
-				t.Fatalf("%s answers with %d claims", n.key.Name(), claims)
+			if claims := n.store.Stats().Claims; status.Ready && !status.Held && (claims != 3000 || len(status.Restored) == 0) {
+				t.Fatalf("%s answers with %d claims, and knows of %v", n.key.Name(), claims, status.Restored)
 			}
 			held = held || status.Held
 		}

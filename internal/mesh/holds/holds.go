@@ -56,10 +56,8 @@ func New(t *links.Table, now func() time.Time, announce func()) *Table {
 	return &Table{links: t, now: now, announce: announce, restored: new([]Stretch)}
 }
 
-// Held reports whether this node may have a part of a restore.
-func (t *Table) Held() bool {
-	return t.find(func(h *hold) bool { return !h.ended }) != nil
-}
+// Held reports whether this node may have a part of a restore. It stays set until Restored has the stretch.
+func (t *Table) Held() bool { return t.open }
 
 // Restored returns the latest stretches of the log that came while this node was Held.
 func (t *Table) Restored() *[]Stretch { return t.restored }
@@ -171,7 +169,7 @@ func (t *Table) Synced(heartbeat links.Heard) {
 // Advance forgets those that have lapsed, unless this node is still pulling what one may have brought.
 func (t *Table) Advance() {
 	t.holds = slices.DeleteFunc(t.holds, func(h *hold) bool { return t.links.Due(h.until) && (h.ended || !t.links.Conditions.Pulling) })
-	if !t.open || t.Held() {
+	if !t.open || t.find(func(h *hold) bool { return !h.ended }) != nil {
 		return
 	}
 	t.open = false
