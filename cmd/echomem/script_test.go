@@ -93,10 +93,17 @@ func (l *scriptLab) found(ts *testscript.TestScript, args []string) {
 	for _, node := range l.cluster.Nodes {
 		names = append(names, node.Name)
 	}
-	l.up(ts, names)
+	if i := slices.Index(args, "--authority"); i < 0 {
+		l.up(ts, names)
+	} else { // a lab that is made again would wait for a restore
+		l.up(ts, append([]string{"-nowait"}, names...))
+		awaitOutput(ts, false, []string{"catching_up", "status", "--json"})
+		ts.Check(ts.Exec("echomem", "found", "--again", "--authority", args[i+1]))
+	}
 	for _, name := range slices.Backward(names) {
 		l.actAs(ts, []string{name + "-a0"})
 		awaitOutput(ts, false, []string{fmt.Sprintf(`"connected":%d,`, nodes), "status", "--json"})
+		awaitOutput(ts, false, []string{`"state":"ready"`, "status", "--json"})
 	}
 }
 
