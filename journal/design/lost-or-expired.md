@@ -29,16 +29,16 @@ So if a node has a run's bookmark, it has held all of that run's claims, and any
 The run waits up to 3 s for a peer to take its bookmark, or replacing the node just afterwards would raise a false alarm.
 
 Without the proof nothing is left out. The claims count as *lacking*, as young ones always did. So each run fails, a forget keeps the last snapshot that lacked nothing, `--latest` has them, and an older release's forget keeps them too. There is no separate notion of a doubt.
-Such a snapshot carries its unproved bookmarks on, so the failures end by themselves when a node that was only behind, or away, catches up. A whole restore gives the node a bookmark named after the snapshot. Otherwise there is `--assume-expired`, which covers no claim that the horizon has yet to pass.
+Such a snapshot carries its unproved bookmarks on, so the failures end by themselves when a node that was only behind, or away, catches up. A whole restore gives the node a bookmark named after the snapshot, and those that the snapshot's node had. Otherwise there is `--assume-expired`, which covers no claim that the horizon has yet to pass.
 
 The horizon only refuses: a young claim that is missing is lacking whatever the bookmarks say.
 
 ## Cost
 
-- A snapshot gains the optional keys 90 (bookmarks), 91 (since which number it is complete), 92 (no drop came) and 93 (records are lacking), and a section 90 (its lowest clock). Its version stays 1.
-- A heartbeat has up to 8 bookmarks of 16 bytes, and a manifest up to 64. Each run makes every node flush and save its manifest, at most once a second. This was not measured in a large lab.
-- A snapshot of the last release has no bookmark, and a node of that release places none. If a drop comes between such a run and the next, that fails until one has `--assume-expired`.
-- If more than 8 other processes place bookmarks between two runs of one folder, only nodes that kept their disks meanwhile can prove its last. Past 64, none can.
+- A snapshot gains the optional keys 90 (bookmarks), 91 (since which number it is complete), 92 (no drop came), 93 (records are lacking), 94 (after which number it began) and 95 (its node's other bookmarks), and a section 90 (its lowest clock). Its version stays 1.
+- A heartbeat has up to 8 bookmarks of 16 bytes. A manifest, and a link's heartbeats for its first 30 s, have up to 64. Each run makes every node flush and save its manifest, at most once a second. This was not measured in a large lab.
+- A snapshot of the last release has no bookmark, and a node of that release places none. If a drop comes between such a run and the next, that fails until one has `--assume-expired` (4156). Believing the horizon for that one run would be 3200 again.
+- If 64 other processes place bookmarks between two runs of one folder, no node can prove its last. Nor can a lab that was restored from an export.
 - A node that is still behind the last run's node after 3 s fails the run. It used to warn.
 
 Topic: Running a lab
