@@ -131,8 +131,10 @@ func (s *Survey) reportGap(log *blocklog.Log, g blocklog.Gap) {
 	case log == s.reportedIn && g.From == s.reportedTo:
 	case g.Unread != nil:
 		s.Report(fmt.Sprintf("%s is damaged from %v: %v", log.Dir(), g.From, g.Unread))
+	case g.Last:
+		s.Report(fmt.Sprintf("%s is damaged from %v to the end of that file", log.Dir(), g.From))
 	default:
-		s.Report(fmt.Sprintf("%s is damaged from %v", log.Dir(), g.From))
+		s.Report(fmt.Sprintf("%s is damaged before %v", log.Dir(), g.To))
 	}
 	s.reportedIn, s.reportedTo = log, g.To
 }
