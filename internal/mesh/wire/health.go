@@ -38,6 +38,9 @@ func (m *Health) fields(c *codec) {
 		c.nested(bare, true, func() {
 			r.fields(c)
 			c.skipRest()
+			if c.decoding && (r.Key == 0 || r.Version == 0 || r.Process == 0) { // passed on without its padding, it would be too short
+				c.fail("a report lacks its key, version or process")
+			}
 		})
 	})
 }
