@@ -14,7 +14,7 @@ type Explanation struct {
 	Standing       int              `json:"standing" doc:"The counted origins with a root that was not withdrawn. For a finding it equals count."`
 	OwnEvidence    int              `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
 	Witnesses      []Testimony      `json:"witnesses" doc:"One claim for each counted origin."`
-	SeenSince      []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding, the latest claim of each origin in its open_count."`
+	SeenSince      []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding or group, the latest claim of each origin in its joined_open_count."`
 	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
 	Uncounted      []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
 	Changed        []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict, unless they concluded one of the two from the other."`

@@ -33,7 +33,8 @@ func TestARefilledStoreDoesNotSayThatWhatAWithdrawalRaisedHadStood(t *testing.T)
 		s, start, threshold := w.open(disktest.New()), between(), Threshold{MinCount: 2, Open: true}
 		ingest(t, s, w.claims...)
 		s.FollowLab(inSync{})
-		w.equal(name+": what stands", len(stoodAt(t, s, threshold, between())), 1)
+		standing, _, err := s.Findings(t.Context(), FindingQuery{MinCount: 2, Open: true})
+		w.equal(name+": what stands", []any{len(standing), err}, []any{1, nil})
 		w.equal(name+": what stood", len(stoodAt(t, s, threshold, start, onPeer...)), 0)
 	}
 }

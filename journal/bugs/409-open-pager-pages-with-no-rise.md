@@ -6,3 +6,5 @@ It now remembers the finding's `last_at`. Only a resolve that is no earlier, and
 and would miss a fix that landed between the last observation and a late page. It costs one field in the file.
 
 The row "a resolve that closed no report" of `TestAMovedPagerBelievesOnlyWhatIsLaterThanItsReports` reported `+f` without the fix.
+
+That rule lost a real page in [3365](3365-regression-after-an-unseen-resolve.md), and is gone. A resolve that closed nothing now repeats one page, at the next start that cannot resume. The row is now "a resolve that it did not see".

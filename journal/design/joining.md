@@ -41,7 +41,7 @@ before and after. Other claims take the old path, and share their effects with a
 
 The pager orders states by their versions, and takes one that rests on less for old news. A version over the group's members shrinks when the group parts,
 so that fall would have waited for an answer from the whole lab, which is for ever if one node is dead. A joined version therefore covers all that links connect
-which could ever have held, and those links. Past 1,024 such subjects it covers only the group, and such a fall does wait.
+which could ever have held, and those links. Past 1,024 such subjects it covers only the group, and such a fall waits only for a pager that has moved: see [a watch keeps its place](a-watch-keeps-its-place.md).
 
 When an older finding joins a bug that has paged, the watch gives a fall and a rise. The pager tells neither. It keeps the finding that it reported as a stand-in, and asks after it
 at each event of its group. We first thought of renaming the pager's memory silently. But if the link is then retracted, a second bug at the threshold would never

@@ -23,7 +23,9 @@ func (r *run) skipStanding(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		r.remember(client.WatchEvent{Finding: f.Finding, Version: f.Version}, r.SkipBefore)
+		if _, reported := r.recall(f.ID); !reported {
+			r.remember(client.WatchEvent{Finding: f.Finding, Version: f.Version}, r.SkipBefore)
+		}
 	}
 	r.SkipBefore = time.Time{}
 	return r.rewrite()

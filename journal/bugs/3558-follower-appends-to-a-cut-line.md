@@ -1,0 +1,7 @@
+# 3558. A follower put a claim on a line that was cut short
+
+Found by a model that tested from outside. After a full disk, that claim could not be read from the file.
+
+The next run appended to the half line. It ends the line first. See [the design](../design/a-watch-keeps-its-place.md).
+
+Shown by `TestAStreamBeginsAtOnceAndOnALineOfItsOwn`.

@@ -1,0 +1,7 @@
+# 3564. A follower stopped once the last claim that it had printed expired
+
+Found by a model that tested from outside. It had missed none.
+
+Its place was known only by that claim's stamp. A feed's id names its index. If the index is also rebuilt, the follower still stops. See [the design](../design/a-watch-keeps-its-place.md).
+
+Shown by `TestAFeedResumesAfterAClaimThatHasExpiredUnlessItMissedOne`.
