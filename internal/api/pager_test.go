@@ -322,6 +322,22 @@ func TestABugThatIsJoinedWithAnOlderOneIsPagedForEachRegressionAlone(t *testing.
 	})
 }
 
+func TestAnOldResolveThatJoinsUnseenIsNoRegression(t *testing.T) {
+	withPagedNode(t, joinedOpen, func(n *pagedNode) {
+		n.say(0, resolve(n.see("old", 2, 3).ID))
+		n.startPager()
+		n.see("bug", 0, 1)
+		n.want("+bug")
+		n.unseen(func() {
+			n.see("noise", 0)
+			n.collectTo(time.Now())
+			n.join("bug", "old")
+			n.restart(n.removeIndex)
+		})
+		n.want("skipping")
+	})
+}
+
 func TestAPagerFromACopyOfItsStateUsesAKeyAgainOnlyForTheSameNews(t *testing.T) {
 	withPagedNode(t, stillOpen, func(n *pagedNode) {
 		n.startPager()

@@ -9,6 +9,7 @@ import (
 
 func TestARebuildThatLacksAnEnrolmentChangesNoVersion(t *testing.T) {
 	w, fs := newWorld(t, 1, 2), disktest.New()
+	w.enrol("late")
 	s, all := w.open(fs), w.enrolments
 	borrowed := w.infer(0, w.saw(len(all)-1, "crash", ""))
 	ingest(t, s, w.claims...)

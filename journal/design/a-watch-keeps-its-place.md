@@ -17,6 +17,7 @@ Where a rule must choose between a missed page and a repeated one, it repeats.
 | An event id ends with the index's name, which vouches for a place whose claim has expired. | 5 bytes in each id, of a feed too. |
 | A watch with no file remembers what stands, and goes on as a pager does. | Memory for up to 250,000 findings. Past that, or with `--after`, it ends at a 410. |
 | One watch's events are in order, whatever their versions. Other news that seems old waits at most 15 minutes. | After a longer split, a moved pager reports that side's state. |
+| A fall by a resolve that is later than all of the reported claims does not wait. | None is known. |
 | A finding that is open after an unseen resolve pages. | A resolve that closed nothing repeats one page. |
 | The node says when a thinned finding began. A replayed fall of one is believed only if it has a new resolve. | A fall by a retraction is lost, if it was undone in the gap. |
 | A key has a digest of what its report says. | To go back a release in mid-report repeats that report under another key. |
