@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -174,6 +176,12 @@ const curator = 5
 
 func (n *pagedNode) join(a, b string) client.Claim { return n.say(curator, client.Same(a, b, "")) }
 
+// expire drops the findings that have one witness, and lets the index forget their places.
+func (n *pagedNode) expire() {
+	n.collectTo(time.Now())
+	equal(n.t, "the upkeep", errors.Join(n.store.Settle(), n.store.Reclaim(n.t.Context())), nil)
+}
+
 // thin drops all that a total lets go from before a time.
 func (n *pagedNode) thin(far time.Time) {
 	policy := identity.Policy{Retention: withTotal, Issued: 1}
@@ -204,8 +212,10 @@ func TestAPagerThatWasAwayDuringADropMissesNothing(t *testing.T) {
 				n.stop()
 				n.see("noise", 0)
 				before.dropping(n)
-				n.see("more noise", 0)
-				n.collectTo(time.Now())
+				for i := range 10 { // so that most of the index is dead
+					n.see(fmt.Sprint("noise ", i), 0)
+				}
+				n.expire()
 				n.confirmAndResolve("bug")
 				n.startPager()
 				n.want("+bug -bug")
@@ -224,7 +234,7 @@ func TestAWatchWithNoFileOutlastsADropThatItMissed(t *testing.T) {
 			n.want(first)
 			n.unseen(func() {
 				n.see("noise", 0)
-				n.collectTo(time.Now())
+				n.expire()
 				n.confirmAndResolve("bug")
 			})
 			n.want("+bug -bug")
@@ -330,7 +340,7 @@ func TestAnOldResolveThatJoinsUnseenIsNoRegression(t *testing.T) {
 		n.want("+bug")
 		n.unseen(func() {
 			n.see("noise", 0)
-			n.collectTo(time.Now())
+			n.expire()
 			n.join("bug", "old")
 			n.restart(n.removeIndex)
 		})

@@ -45,9 +45,10 @@ func TestAFeedResumesAfterAClaimThatHasExpiredUnlessItMissedOne(t *testing.T) {
 			return feed.LastEventID()
 		}
 		behind, last := placeAfter("noise"), placeAfter("more noise")
+		n.restart() // the index forgets places only up to a checkpoint
 		kept := n.see("bug", 0)
 		n.see("bug", 1)
-		n.collectTo(time.Now())
+		n.expire()
 		feed := must(n.agents[0].Feed(n.t.Context(), last))
 		defer feed.Close()
 		equal(t, "the next claim", must(feed.Next()).ID, kept.ID)
@@ -59,7 +60,7 @@ func TestAFeedResumesAfterAClaimThatHasExpiredUnlessItMissedOne(t *testing.T) {
 		n.see("other noise", 0)
 		n.see("more other noise", 0)
 		n.see("bug", 0, 1)
-		n.collectTo(time.Now())
+		n.expire()
 		_, err = n.agents[0].Feed(n.t.Context(), last)
 		equal(t, "in another history", client.StatusCode(err), http.StatusGone)
 	})
@@ -79,7 +80,7 @@ func TestAListByIDHasOnlyWhatWasHeldAtItsFirstPage(t *testing.T) {
 func TestAFollowersFirstListOutlastsARebuild(t *testing.T) {
 	withPagedNode(t, confirmed, func(n *pagedNode) {
 		n.see("noise", 0)
-		n.collectTo(time.Now())
+		n.expire()
 		const claims = 501
 		for i := range claims {
 			n.publish(n.agents[0], observe(fmt.Sprint(i), "v"))
