@@ -36,7 +36,7 @@ func TestAWatchThatStartsAfreshAtAnyOldPlaceEndsWithWhatStands(t *testing.T) {
 		for range 8 {
 			ingest(t, s, w.grow(25)...)
 			known := len(w.claims)
-			lone := w.loners(100, 10) // the index forgets places only where most claims have gone
+			lone := w.loners(100, 10)                                        // the index forgets places only where most claims have gone
 			w.claims, expiring = w.claims[:known], append(expiring, lone...) // so that nothing cites them
 			ingest(t, s, lone[:10]...)
 			_, place := w.standingAfter(s, q, "")
