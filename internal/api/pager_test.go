@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -176,17 +175,24 @@ const curator = 5
 
 func (n *pagedNode) join(a, b string) client.Claim { return n.say(curator, client.Same(a, b, "")) }
 
-// expire drops the findings that have one witness, and lets the index forget their places.
+// expire drops the findings that have one witness.
 func (n *pagedNode) expire() {
-	n.collectTo(time.Now())
-	equal(n.t, "the upkeep", errors.Join(n.store.Settle(), n.store.Reclaim(n.t.Context())), nil)
+	n.drop(identity.Retention{Claims: 1, Step: time.Second, KeepCount: 2}, retention.Cut{Horizon: uint64(time.Now().UnixMicro())})
 }
 
 // thin drops all that a total lets go from before a time.
 func (n *pagedNode) thin(far time.Time) {
-	policy := identity.Policy{Retention: withTotal, Issued: 1}
-	cut := retention.Cut{Policy: 1, Horizon: uint64(far.UnixMicro()), Far: uint64(far.UnixMicro())}
-	equal(n.t, "the collection", n.server.Collector.Collect(n.t.Context(), policy, cut), nil)
+	n.drop(withTotal, retention.Cut{Horizon: uint64(far.UnixMicro()), Far: uint64(far.UnixMicro())})
+}
+
+// drop leaves the store to reclaim the room by itself. Collect would wait for that on a mutex, which stops the simulated clock.
+func (n *pagedNode) drop(policy identity.Retention, cut retention.Cut) {
+	cut.Policy, cut.Level = 1, retention.KeepLevel
+	for _, verb := range []retention.Verb{retention.Mark, retention.Drop, retention.Settle} {
+		task := retention.Task{Verb: verb, Cut: cut, Policy: identity.Policy{Retention: policy, Issued: 1}}
+		must(n.server.Collector.Do(n.t.Context(), task, retention.Needed{}))
+	}
+	time.Sleep(5 * time.Second)
 }
 
 var (
