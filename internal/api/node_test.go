@@ -126,7 +126,7 @@ func TestOpenAPIReferencesResolve(t *testing.T) {
 	equal(t, "required to publish", toJSON(schemas["Request"].(map[string]any)["required"]), `["kind"]`)
 }
 
-func TestDrainTakesAnAgentsTokenOrTheOperators(t *testing.T) {
+func TestDrainTakesTheOperatorsTokenWithOrWithoutAnAgents(t *testing.T) {
 	n := newTestNode(t)
 	wantFields(t, n.do(http.MethodPost, "/v1/drain", nil, operatorHeader, "operator"), 200, `{"drained":true,"holders":["n1","n2"],"reason":null}`)
 	n.mesh.alone.Store(true)

@@ -24,6 +24,7 @@ import (
 
 // pagedNode is a real store and API with a real pager, on a simulated clock.
 type pagedNode struct {
+	replays atomic.Int32
 	*pipedNode
 	serving   atomic.Pointer[server]
 	agents    []*client.Client
@@ -116,6 +117,7 @@ func (n *pagedNode) run(watch func(context.Context, notify.Pager) error) {
 	}
 	p := notify.Pager{Node: n.clientOf("ann", n.dialAsPager), Threshold: n.threshold, Waiting: func(error) {}}
 	p.Skipping = func() { note("skipping", "") }
+	p.Replaying = func() { n.replays.Add(1) }
 	p.Deliver = func(r notify.Report) error {
 		note(map[bool]string{false: "+", true: "-"}[r.Fell]+r.Subject, r.Key)
 		return nil
@@ -244,6 +246,7 @@ func TestAWatchWithNoFileOutlastsADropThatItMissed(t *testing.T) {
 				n.confirmAndResolve("bug")
 			})
 			n.want("+bug -bug")
+			equal(n.t, "warnings", n.replays.Load(), 1)
 		})
 	}
 }
