@@ -75,6 +75,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Importers, agents and the page
 
+- [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md)
 - [Attachments](design/attachments.md)
 - [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md) (superseded)
 - [Drawing a lineage](design/drawing-lineage.md)
@@ -820,7 +821,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
 - [3004. `import` did not say that a verification had not counted](bugs/3004-import-is-silent-about-a-copy.md)
 - [3006. A wild jump was refused for false causes](bugs/3006-a-wild-jump-is-refused-for-false-causes.md)
+- [3007. MCP took a joined bug's regression for a retry](bugs/3007-mcp-takes-a-joined-regression-for-a-retry.md)
+- [3008. MCP took a joined bug's second resolve for a retry](bugs/3008-mcp-takes-a-second-resolve-for-a-retry.md)
+- [3009. MCP put a bug with two witnesses above a joined one with three](bugs/3009-mcp-sorts-joined-bugs-by-own-count.md)
 - [3010. A piped import attached the previous crash's input](bugs/3010-a-piped-import-attaches-the-previous-input.md)
+- [3011. A joined bug's regression was missing from `next` and `explain`](bugs/3011-joined-regression-is-not-offered.md)
 - [3014. A lone Rust overflow was called no report](bugs/3014-a-lone-rust-overflow-is-called-no-report.md)
 - [3015. A dry run was not what would be published](bugs/3015-a-dry-run-is-not-what-would-be-published.md)
 - [3016. A Go range body was named by its inliner](bugs/3016-a-go-range-body-is-named-by-its-inliner.md)
@@ -830,6 +835,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3053. A restore makes a lab require zones that its nodes lack](bugs/3053-a-restore-is-silent-about-zones.md)
 - [3054. Panics under singleflight were one finding](bugs/3054-panics-under-singleflight-are-one-finding.md)
 - [3055. A whole Go log was called cut short](bugs/3055-a-whole-go-log-is-called-cut-short.md)
+- [3056. A regression went out under the key of a fall](bugs/3056-one-key-for-two-reports.md)
 - [3057. One Go bug was a finding for each path through `encoding/json`](bugs/3057-one-go-bug-for-each-path-through-json.md)
 - [3058. One snapshot from the future ends all forgetting](bugs/3058-a-future-snapshot-ends-forgetting.md)
 - [3059. A restore ends a curator in silence](bugs/3059-a-restore-ends-a-curator.md)
@@ -841,12 +847,19 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3155. Signature tables were taken from a stranger whose pid was reused](bugs/3155-tables-from-a-reused-pid.md)
 - [3200. A backup takes lost claims for expired](bugs/3200-a-backup-takes-lost-claims-for-expired.md)
 - [3201. A drop joins an oversized group](bugs/3201-a-drop-joins-an-oversized-group.md)
+- [3202. `next` did not offer a joined bug whose other witness fell with its root](bugs/3202-next-misses-a-fallen-conclusions-group.md)
+- [3250. A pager took a thinned finding for one that had expired](bugs/3250-thinning-taken-for-expiry.md)
+- [3251. A pager that was away during a drop missed pages](bugs/3251-pager-misses-a-page-across-a-drop.md)
 - [3252. A restore pages bugs that were resolved](bugs/3252-a-restore-pages-resolved-bugs.md)
 - [3253. A lost 202 that is sent again undoes its retraction](bugs/3253-a-lost-202-that-is-sent-again-undoes-its-retraction.md)
+- [3254. A power cut lost a stream's place](bugs/3254-power-cut-loses-a-streams-place.md)
 - [3255. A drop makes a link hold and raises a joined count](bugs/3255-a-drop-makes-a-link-hold-and-raises-a-joined-count.md)
+- [3256. With a node down, a pager never reported a fall](bugs/3256-a-version-cancels-a-fall.md)
 - [3257. A void skips what is dated just before it](bugs/3257-a-void-skips-what-is-dated-just-before-it.md)
 - [3258. Two fast clocks of five misdate a right node in a split](bugs/3258-two-fast-clocks-of-five-misdate-a-right-node-in-a-split.md)
 - [3261. A fast node misdates claims as it restarts](bugs/3261-a-fast-node-misdates-claims-as-it-restarts.md)
+- [3263. After a power cut, `/v1/standing` gave an estimate as a fact](bugs/3263-standing-after-a-power-cut.md)
+- [3264. With a node down, a pager never reported the fall of a large joined bug that parted](bugs/3264-a-parted-bugs-fall-waits.md)
 - [3266. A lone host that stays fast drops young claims](bugs/3266-a-lone-host-that-stays-fast-drops-young-claims.md)
 - [3268. A slow node that restarts in a split loses its claim](bugs/3268-a-slow-node-that-restarts-in-a-split-loses-its-claim.md)
 - [3300. A bad sector in the newest file of the log kept a node down](bugs/3300-a-bad-sector-in-the-newest-log-file.md)
@@ -860,6 +873,13 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3308. A bad sector among expired claims stopped all reclaiming](bugs/3308-a-bad-sector-stopped-reclaiming.md)
 - [3309. After damage, a later rebuild undid a drop](bugs/3309-a-rebuild-after-damage-undid-a-drop.md)
 - [3310. A bad last sector of an index column left a node unwritable](bugs/3310-a-bad-last-sector-of-a-column.md)
+- [3354. `--from now` skipped a bug that a withdrawal had raised during a refill](bugs/3354-from-now-skips-what-a-withdrawal-raised.md)
+- [3355. After a refill, `/v1/standing` gave numbers that never held](bugs/3355-standing-after-a-refill.md)
+- [3361. A rebuild without an enrolment raised a version](bugs/3361-rebuild-raises-a-version.md)
+- [3362. A watch was left with a position from before a record](bugs/3362-position-from-before-a-record.md)
+- [3363. A joined list left out a bug that was linked between two pages](bugs/3363-joined-list-skips-a-bug-that-is-linked.md)
+- [3364. A joined or ranked list went wrong across a total's drop](bugs/3364-joined-list-across-a-totals-drop.md)
+- [3365. A moved pager missed a regression](bugs/3365-regression-after-an-unseen-resolve.md)
 - [3402. A restore skips a damaged claim as held](bugs/3402-a-restore-skips-a-damaged-claim.md)
 - [3403. A backup passes a loss while any node is down](bugs/3403-a-backup-passes-a-loss-while-a-node-is-down.md)
 - [3406. A restore passes though its node was emptied midway](bugs/3406-a-restore-into-a-node-that-is-emptied.md)
@@ -871,6 +891,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3502. An outage reopens a fixed bug whose resolve expired](bugs/3502-an-outage-reopens-a-fixed-bug-whose-resolve-expired.md)
 - [3503. Under a total withdrawing a second resolve reopens a bug](bugs/3503-under-a-total-withdrawing-a-second-resolve-reopens-a-bug.md)
 - [3504. A pending claim's last copy is shed though its joined bug stays](bugs/3504-a-pending-claims-last-copy-is-shed-though-its-joined-bug-stays.md)
+- [3505. After a drop, a pager on a refilled node missed a fall](bugs/3505-pager-on-a-refilled-node-misses-a-fall.md)
 - [3507. A boot with fast clocks drops young claims](bugs/3507-a-boot-with-fast-clocks-drops-young-claims.md)
 - [3508. A slow clock at boot dates 201s that expire at once](bugs/3508-a-slow-clock-at-boot-dates-201s-that-expire-at-once.md)
 - [3509. After a restart a full disk stops expiry](bugs/3509-after-a-restart-a-full-disk-stops-expiry.md)
@@ -884,12 +905,17 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3525. An absent node's pending claim loses its parent](bugs/3525-an-absent-nodes-pending-claim-loses-its-parent.md)
 - [3527. A restored lab drops what the lost one kept](bugs/3527-a-restored-lab-drops-what-the-lost-one-kept.md)
 - [3528. A drop in the middle of a restore strands the rest](bugs/3528-a-drop-in-the-middle-of-a-restore-strands-the-rest.md)
+- [3550. A list of claims had a child and not its parent](bugs/3550-list-has-a-child-without-its-parent.md)
 - [3553. Python could not publish where a proxy answers `/healthz`](bugs/3553-python-cannot-publish-past-a-204.md)
 - [3554. A slow reply backdates claims](bugs/3554-a-slow-reply-backdates-claims.md)
 - [3557. A pause in an upload was refused as a bad request](bugs/3557-a-pause-in-an-upload-is-a-bad-request.md)
+- [3558. A follower put a claim on a line that was cut short](bugs/3558-follower-appends-to-a-cut-line.md)
 - [3559. Python called a group's members complete in a split](bugs/3559-python-calls-a-split-groups-members-complete.md)
 - [3560. The Go client altered a method or a link](bugs/3560-the-go-client-alters-a-method.md)
 - [3563. Behind nginx, a node's crash ended an import](bugs/3563-behind-nginx-a-crash-ends-an-import.md)
+- [3564. A follower stopped once the last claim that it had printed expired](bugs/3564-follower-stops-when-its-last-claim-expires.md)
+- [3565. `--from now` lost a page if its node did not answer at the start](bugs/3565-from-now-starts-late.md)
+- [3571. A rebuild ended a follower that was on its first list](bugs/3571-rebuild-ends-a-followers-first-list.md)
 - [3600. A read-only token drained a node](bugs/3600-a-read-only-token-drains-a-node.md)
 - [3601. A token in `method` was published](bugs/3601-a-token-in-method-is-published.md)
 - [3602. An attached token was published](bugs/3602-an-attached-token-is-published.md)
@@ -911,6 +937,12 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3725. A slow node's claim expires once that node has left](bugs/3725-a-slow-nodes-claim-expires-once-that-node-has-left.md)
 - [3729. A harmless refill kept two snapshots for good](bugs/3729-a-refill-keeps-snapshots-for-good.md)
 - [3730. A backup takes a rolled-back disk's claims for expired](bugs/3730-a-backup-of-a-rolled-back-disk.md)
+- [3761. The replay of a thinned finding made up a fall](bugs/3761-replay-makes-up-a-fall.md)
+- [3762. A pager lost its place once the claim there had expired](bugs/3762-pagers-place-expires.md)
+- [3768. A watch put a page on a line that was cut short](bugs/3768-watch-appends-to-a-cut-line.md)
+- [3770. After a rebuild, a pager took a thinned finding for one that had expired](bugs/3770-thinning-after-a-rebuild.md)
+- [3771. A pager that was restarted held back news for ever](bugs/3771-held-news-waits-for-ever.md)
+- [3772. A joined pager missed a regression of a bug that was linked to an older one](bugs/3772-stand-in-misses-a-regression.md)
 - [4000. A slow site's 201s are dropped at the heal](bugs/4000-a-slow-sites-201s-are-dropped-at-the-heal.md)
 - [4001. A new disk ends the hold on a slow clock's 201s](bugs/4001-a-new-disk-ends-the-hold-on-a-slow-clocks-201s.md)
 - [4002. Of two slow clocks one hold is forgotten](bugs/4002-of-two-slow-clocks-one-hold-is-forgotten.md)
@@ -944,6 +976,19 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4096. Output before a Go frame was still published](bugs/4096-output-before-a-go-frame.md)
 - [4097. Passwords with no `=` still reached a subject](bugs/4097-passwords-with-no-equals-sign.md)
 - [4098. The guard tried every hash as a key](bugs/4098-the-guard-tried-every-hash-as-a-key.md)
+- [4120. A passing read error in the log lost claims](bugs/4120-a-passing-read-error-lost-claims.md)
+- [4121. A passing read error in the pool lost pending claims](bugs/4121-a-passing-read-error-lost-pending-claims.md)
+- [4122. Salvaged conclusions expired in the pool](bugs/4122-salvaged-conclusions-expired-in-the-pool.md)
+- [4123. Dropped claims were salvaged again](bugs/4123-dropped-claims-were-salvaged-again.md)
+- [4124. After going back a release, a stale copy undid a drop](bugs/4124-a-stale-copy-undid-a-drop.md)
+- [4125. An upgrade with a damaged list of drops never started](bugs/4125-an-upgrade-with-a-damaged-list-never-started.md)
+- [4150. An overtaken run repeats a snapshot from before it began](bugs/4150-a-run-repeats-an-older-snapshot.md)
+- [4151. A watch misses what agents do during a restore](bugs/4151-a-watch-misses-live-news-in-a-restore.md)
+- [4152. A broken pipe, or another restore, ends a hold too soon](bugs/4152-a-hold-ends-too-soon.md)
+- [4153. Half of a restore is still served after some faults](bugs/4153-what-a-hold-does-not-cover.md)
+- [4155. A second folder's runs fail with nothing lost](bugs/4155-a-second-folder-fails-for-good.md)
+- [4159. A stalled restore stops all reads with no alert](bugs/4159-a-hold-shows-in-no-alert.md)
+- [4240. A watch passed over an expired finding in silence](bugs/4240-a-watch-passed-an-expired-finding-in-silence.md)
 - [4300. A clock that stood still dates claims that expire early](bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md)
 - [4301. Unlived claims fill a restored lab's total](bugs/4301-unlived-claims-fill-a-restored-labs-total.md)
 - [4320. A snapshot could take its records from another node](bugs/4320-records-from-another-opening.md)
@@ -952,7 +997,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4361. A reclaim threw away a damaged frame](bugs/4361-a-reclaim-threw-away-a-damaged-frame.md)
 - [4362. A start wrote over the first claims of a damaged last frame](bugs/4362-a-start-wrote-over-a-cut-frame.md)
 - [4380. A young backlog came twice, once uncompressed](bugs/4380-a-young-backlog-came-twice.md)
+- [4400. A pager lost a thinned finding's regression](bugs/4400-thinned-findings-regression-is-lost.md)
+- [4401. A watch lost its place at a revocation among expired claims](bugs/4401-revocation-among-expired-claims.md)
 - [4420. A garbled crash report had an empty name](bugs/4420-a-crash-with-an-empty-name.md)
+- [4421. A padded health report could not be passed on](bugs/4421-a-padded-report-could-not-be-passed-on.md)
 
 ### Reviews and whole-lab checks
 
