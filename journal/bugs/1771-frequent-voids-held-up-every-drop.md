@@ -19,3 +19,5 @@ On a store of that test with 171,000 claims, a warm marking took 1.1 to 1.3 s of
 
 **CI's share.** Cores of its own would not have mended this, as that run showed. But with the bug fixed, the 16 nodes used 13 cores beside CI's other jobs, and waited for one longer than they ran.
 At 600,000 claims a cut then outlasted the test's minute, and it failed once more. So the simulations and the race detector now wait for it. The test itself is unchanged.
+
+**Still open.** It failed in the same way at d068c2e, at a load of over 200, where one marking took 31 s. `pause.Paced` rests four times as long as its work ran by the clock, which includes the wait for a core. Pacing by processor time is untried.

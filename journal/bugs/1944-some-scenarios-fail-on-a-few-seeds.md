@@ -58,4 +58,4 @@ Faults of the tests, whose limits are as they were:
 **`AFloodOfAFastLab`** fails on about 1 seed in 60. All its nodes are equally fast, so a queue that the onset leaves at the leaves hardly drains. Flow control acts only once the median node is 225 ms behind.
 That is the cause of [818](818-overload-tests-fail-on-some-seeds.md), and a lower target would cure both, at a cost in speed. Keeping the least trip from rising while the lab is behind changed nothing.
 
-**`APolicyHardlySlowsAHeal`** was not traced.
+**`APolicyHardlySlowsAHeal`** was not traced. Under the new rules of expiry it passed on 31 seeds, with a tenth to spare.

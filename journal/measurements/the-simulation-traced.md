@@ -21,6 +21,7 @@ Scenarios that failed on every seed, because the rules of expiry were being chan
 | | | `TwoRootsThatCannotMarkAreLeft` | 3011, 3014 |
 | About d5fbd333 | The 60 dearest but `AThousandNodes`, on 4001 and 4002 | `AWithholdingUplinkIsBypassed` | 4002 |
 | f9afb163, with the keeper's fix | The same, on 4003 to 4008 | | None |
+| 61b1b042 | The cheapest on 5001 to 5030, and the 105 on 5001 to 5013 | | None |
 
 ## Rules that are caught by luck
 
@@ -36,5 +37,10 @@ Each rule was switched off on seed 1 and on seeds 11 to 16, at about 6738b0f1. T
 | A drain takes no zone twice | 1 of 6 | 16 cases and not 8 | 0 of 20 |
 | A filling node pools nothing; a peer at a later cut is not spared | 2 of 20 each | Open | |
 | A heal starts a search; a keeper makes an ephemeral node's receipts; a new root repeats; being held back starts a search; nodes stay ready until watermarks are back | 1 of about 7 each | Open | |
+
+## Real processes on a crowded machine
+
+CI at d068c2e ran at a load of over 200, on a disk that it shared. `TestAZoneIsCutOffAndThenDestroyed` failed on publishes that took over 4 s.
+Its history has them at 0.7 to 1.3 s before the fault and after it, when reads took 10 ms, so we blame the disk's flushes. It passed twice on tmpfs. `TestExpiryThroughAllFaults` met [1771](../bugs/1771-frequent-voids-held-up-every-drop.md).
 
 Topic: Tests

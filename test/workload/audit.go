@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -63,7 +64,13 @@ func (r *Run) Audit(audit Audit) {
 		accepted := acceptedSoFar(nodes, agreement.Statuses)
 		r.listAll(nodes, audit)
 		overtaken := func() bool {
-			return collected(agreement.Statuses, Statuses(context.Background(), nodes, 0)) || !slices.Equal(accepted, acceptedSoFar(nodes, agreement.Statuses))
+			expected := slices.Clone(agreement.Statuses)
+			for i, now := range acceptedSoFar(nodes, expected) {
+				if gained := now - accepted[i]; gained > 0 {
+					expected[i].Claims += int(gained)
+				}
+			}
+			return collected(expected, Statuses(context.Background(), nodes, 0))
 		}
 		if r.feeds.drain(func() bool { return agreement.Attempt == maxAudits || !overtaken() }) {
 			break
@@ -72,7 +79,7 @@ func (r *Run) Audit(audit Audit) {
 	r.recorder.Record(agreement)
 }
 
-// acceptedSoFar returns how many claims each node with a horizon has ever accepted, or 0 if it does not say.
+// acceptedSoFar returns how many claims each node with a horizon has ever accepted, or NaN if it does not say.
 // Nothing else shows that one has dropped claims and taken the same ones back.
 func acceptedSoFar(nodes []httpapi.Node, statuses []httpapi.Status) []float64 {
 	ctx, cancel := context.WithTimeout(context.Background(), auditTimeout)
@@ -81,7 +88,13 @@ func acceptedSoFar(nodes []httpapi.Node, statuses []httpapi.Status) []float64 {
 	var asked sync.WaitGroup
 	for i, node := range nodes {
 		if statuses[i].Horizon != "" {
-			asked.Go(func() { accepted[i], _ = node.As(0).Metric(ctx, "echomem_accepted_claims_total") })
+			asked.Go(func() {
+				var err error
+				accepted[i], err = node.As(0).Metric(ctx, "echomem_accepted_claims_total")
+				if err != nil {
+					accepted[i] = math.NaN()
+				}
+			})
 		}
 	}
 	asked.Wait()

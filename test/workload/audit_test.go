@@ -55,6 +55,7 @@ func TestAnAuditThatACutOvertakesIsMadeAgain(t *testing.T) {
 		{"the horizon", func(n *lateNode) { n.status.Horizon = "later" }, 2},
 		{"the far horizon", func(n *lateNode) { n.status.FarHorizon = "later" }, 2},
 		{"claims that come back", func(n *lateNode) { n.accepted = 1 }, 2},
+		{"a claim that only comes late", func(n *lateNode) { n.accepted, n.status.Claims = 1, 1 }, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
