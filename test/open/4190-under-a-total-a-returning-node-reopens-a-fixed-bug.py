@@ -1,0 +1,41 @@
+"""As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2.
+
+Steps: a bug is reported. One node of three is cut off, two of its agents report it too, and it goes down. The others resolve the bug, and
+the far horizon passes. Start the node. With CONTROL the policy has no total.
+Right: the finding is gone, or its open_count is 0.
+Promise: the lab keeps "resolves, so that a node which comes back with old witnesses reopens no bug"; "No drop raises a count" (docs/expiry.md).
+Cause: sweep.pass in internal/retention/marking/sweep.go keeps no far resolve for its own sake, while unshared claims are now spared through a
+restart. de97a1f passes only because the finding goes there, unshared witnesses and all.
+"""
+
+import os
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+from expiring import *
+
+
+async def main(scratch: Path) -> str:
+    with make(scratch, 3) as lab:
+        await lab.up()
+        a, b, c = lab.nodes
+        first = await say(a, kind="observe", subject="bug", verdict="exploitable")
+        await level(lab)
+        split([a, b], [c])
+        for agent in (0, 1):
+            await say(c, agent, kind="observe", subject="bug", verdict="exploitable")
+        c.kill(signal.SIGTERM)
+        split()
+        await say(a, kind="resolve", parents=[first])
+        await short_policy(lab, *(() if CONTROL else ("--total", "20")))
+        await pass_horizon([a, b], which="horizon" if CONTROL else "far_horizon")
+        await lab.up()
+        await level(lab)
+        found = [(f["count"], f["open_count"]) for f in (await a.get("/v1/findings?subject=bug"))["findings"]]
+        figure = f"the fixed bug's count and open_count are {found}"
+        need(all(still_open == 0 for _, still_open in found), figure)
+    return figure
+
+
+run(main)
