@@ -1,0 +1,17 @@
+# 3154. A slow import behind a current nginx gets no answer
+
+Found by a model that tested from outside. Behind nginx with the defaults of 1.29.7 and later, an upload that takes over 15 s to reach the node gets
+no answer, however often it is tried.
+
+**Steps:** put nginx, with nothing but proxy_pass, before a line of 20 KB a second to a node. `echomem import` 200 claims of 2 KB.
+
+**Right:** the import ends soon after the node has the claims, as it does with nginx's older defaults.
+
+**Promise:** "nginx's defaults work", and "pass the `Echomem-` headers on" (docs/containers.md).
+
+**Cause:** internal/api/progress.go, reportProgress: nginx passes Echomem-Progress on, but takes a 100 Continue from upstream for the final reply (its
+log says 100), and the true reply for that one's endless body. Only HTTP/1.0 had spared it.
+
+**Not fixed yet.** Left to try: report progress without 100 Continue.
+
+Its case is `test/open/long/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.py`.

@@ -1,0 +1,13 @@
+# 3650. The page says that a joined regression was not seen
+
+Found by a model that tested from outside. The page says "not seen since" of a resolved bug that was seen again under a joined subject.
+
+**Steps:** join A and B, resolve A, observe B again, and open A's page. CONTROL observes A again instead.
+
+**Right:** the page does not say that nobody has seen it.
+
+**Cause:** resolution in internal/web/page/finding.js goes by the finding's own open count.
+
+**Not fixed yet.** Left to try: go by the group's open count, and name who has seen it since.
+
+Its case is `test/open/3650-the-page-says-that-a-joined-regression-was-not-seen.py`.

@@ -1,0 +1,13 @@
+# 3654. Explain counts a method that it does not list
+
+Found by a model that tested from outside. The page and `explain` say "2 methods" beside witnesses that show one.
+
+**Steps:** one agent observes with a method. Another observes with none, and then with a second. CONTROL leaves out the claim with none.
+
+**Right:** the witnesses show as many methods as the finding counts.
+
+**Cause:** a guess: a witness is shown by its first claim, but counted by the first method that it names.
+
+**Not fixed yet.** Left to try: show each witness with the method that it is counted by.
+
+Its case is `test/open/3654-explain-counts-a-method-that-it-does-not-list.py`.

@@ -1,0 +1,224 @@
+# The open bugs, and the leads that nobody has tried
+
+There are 147 open bugs, worst kind first, and 102 have a case in `test/open`. After them come tests that fail by chance, checks that are
+looser than a promise, and limits that break none.
+
+Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
+reading the journal and the manual at de97a1f. Those of them that have no case were not run again, so a later fix may have changed one.
+
+| Kind | Bug | What goes wrong | Case |
+| --- | --- | --- | --- |
+| Loss | 4183 | Of two hosts, a replaced one with a slow clock gives 201s that expire in a second, though it is connected and its peer tells it the time. | [4183](../../test/open/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.py) |
+| Loss | 4210 | After the recipe for a lost lab, a surviving machine that is retired never hands over the 201s that it alone holds. | [4210](../../test/open/long/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.py) |
+| Loss | 4215 | The only holder's search for damage reads its page cache and not its disk, so a drain exits 0 and a 201 is lost at the next reboot. | [4215](../../test/open/4215-a-drains-read-back-reads-only-the-page-cache.py) |
+| Loss | [4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) | A machine that was down for days boots cut off with a slow clock. Its lone claims expire at the first cut after the heal, within `--at-least`. | None |
+| Loss | [145](../bugs/145-split-lost-both-witnesses.md) | In an uneven split that outlasts `--at-least` and the grace, the majority drops its lone witness, so a confirmed exploit is never counted. | [145](../../test/open/145-an-uneven-split-drops-a-witness.py) |
+| Loss | K3 | The two roots hold each other's second copies, so losing those two disks at once usually loses 201s: the survivors lacked up to 90 after 22 of 32 double kills. | None |
+| Loss | 1022 | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
+| Loss | [862](../bugs/862-old-pending-claim-of-a-node-that-is-down.md) | While its node is away, a pending claim has one live copy. | None |
+| Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of some 201s in that zone until its handover ends. | None |
+| Loss | [1341](../bugs/1341-damage-leaves-an-expired-claim-pending.md) | `drain` may not hand over an old claim whose ancestor it lacks. It now waits for absent nodes, but no test shows that this is enough. | None |
+| Loss | [K6](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two disks of three are wiped, an export to a pipe or a new name succeeds without the claims that only they held. | [K6](../../test/open/K6-an-export-succeeds-without-lost-claims.py) |
+| Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A claim with an old `at` can expire between two backups, if they are further apart than `--grace`, or after `--now`. | None |
+| Loss | [175](../bugs/175-assume-ready-skipped-the-reclaim.md) | A pending block that was imported is not copied again by the node that took it, so it has one disk. | None |
+| Hole | 4221 | A node that knows that it has lost a record shows withheld text again once any other record comes, such as a new agent's key file. | [4221](../../test/open/4221-an-agents-key-makes-up-for-a-lost-withholding.py) |
+| Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a secret that reads as an ordinary word, or is in a subject's host or path. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
+| Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that three claims shared, withheld or not, outlasts expiry in dictionaries that go to every peer and backup. The limit was written after passwords were found there. | None |
+| Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | MCP's guard misses invented evidence, what its node lacks, and parts of a withheld text that was read elsewhere, so an echo counts as a witness. | None |
+| Wrong answer | [3000](../bugs/3000-one-machine-pages-a-regression-past-min-nodes.md) | After a resolve, two agents of one machine page a pager that has --min-nodes 2. | [3000](../../test/open/3000-one-machine-pages-a-regression-past-min-nodes.py) |
+| Wrong answer | [3003](../bugs/3003-a-go-regression-in-a-newer-build-stays-resolved.md) | A Go panic that comes back in a build from after its resolve leaves the finding resolved, and the import says nothing. | [3003](../../test/open/3003-a-go-regression-in-a-newer-build-stays-resolved.py) |
+| Wrong answer | [3005](../bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md) | A crash in or beneath a C++ lambda that a library calls becomes another finding when a line is added above it. | [3005](../../test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py) |
+| Wrong answer | [3012](../bugs/3012-a-copy-with-an-older-built-at-closes-a-regression.md) | A later copy of a regression's log, imported with an older --built-at, closes the regression. | [3012](../../test/open/3012-a-copy-with-an-older-built-at-closes-a-regression.py) |
+| Wrong answer | [3259](../bugs/3259-one-import-gets-two-dates-and-a-race-counts-twice.md) | Two agents that import the same logs, each in one command, count twice if one's node learns the lab's time during its import. | [3259](../../test/open/3259-one-import-gets-two-dates-and-a-race-counts-twice.py) |
+| Wrong answer | [3265](../bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md) ([1002](../bugs/1002-clients-take-the-nodes-clock.md)) | A resolve hides a later regression if its program's clock is fast, or if one host of two has a wrong clock (K15). | [3265](../../test/open/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.py) |
+| Wrong answer | [3267](../bugs/3267-K11-clocks-that-step-back-hide-a-regression.md) (K11) | When three clocks of five go back a minute, a right default_at is moved back too, and hides a regression. | [3267](../../test/open/3267-K11-clocks-that-step-back-hide-a-regression.py) |
+| Wrong answer | 3309b | A second record that the last release left of a claim, which it then dropped, still comes back at a rebuild. | [3309b](../../test/open/3309b-a-stray-of-the-last-releases-drop-comes-back.py) |
+| Wrong answer | [3350](../bugs/3350-one-job-counts-twice-through-conclusions.md) | One job makes `exploitable` count 2 when an agent concludes it from a copy of the job's log, which the node itself calls a copy. | [3350](../../test/open/3350-one-job-counts-twice-through-conclusions.py) |
+| Wrong answer | [3351](../bugs/3351-a-conclusion-outlives-its-retracted-parent.md) | A conclusion goes on counting after its only parent is retracted, if that parent is a derivation. | [3351](../../test/open/3351-a-conclusion-outlives-its-retracted-parent.py) |
+| Wrong answer | [3352](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A bug whose fix did not work stays closed however many agents crash the fixed code, if they give --built-at as the manual says. | [3352](../../test/open/3352-built-at-hides-a-fix-that-did-not-work.py) |
+| Wrong answer | [3352b](../bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md) | A resolve that is dated by its fix is not reopened by crashes in that fix. | [3352b](../../test/open/3352b-a-resolve-dated-by-its-fix-hides-that-fix.py) |
+| Wrong answer | [3353](../bugs/3353-a-conclusion-from-an-old-log-reopens-a-fixed-bug.md) | Logs from before a resolve reopen "exploitable", and page, when other agents import them again and conclude from them. | [3353](../../test/open/3353-a-conclusion-from-an-old-log-reopens-a-fixed-bug.py) |
+| Wrong answer | [3356](../bugs/3356-a-moved-agents-claims-are-listed-child-first.md) | `claims --agent` lists a derivation before its parent, if the agent has had two keys. | [3356](../../test/open/3356-a-moved-agents-claims-are-listed-child-first.py) |
+| Wrong answer | [3357](../bugs/3357-a-drop-gives-a-copier-evidence-of-its-own.md) | A drop raises `own_evidence`: a witness who only repeated another's evidence comes to look independent. | [3357](../../test/open/3357-a-drop-gives-a-copier-evidence-of-its-own.py) |
+| Wrong answer | [3358](../bugs/3358-search-misses-a-turkish-or-greek-verdict.md) | A search finds nothing if one of its words is a verdict with a dotless i or a final sigma. | [3358](../../test/open/3358-search-misses-a-turkish-or-greek-verdict.py) |
+| Wrong answer | [3359](../bugs/3359-a-runs-own-reporter-is-called-its-copier.md) | Agents that conclude from their own crashes are dismissed as copiers, if somebody who copied their logs concluded first. | [3359](../../test/open/3359-a-runs-own-reporter-is-called-its-copier.py) |
+| Wrong answer | 3454 ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
+| Wrong answer | [3524](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) ([195](../bugs/195-old-pending-claim-had-one-copy.md)) | A node that held a pending claim's second copy, and slept while that was accepted and expired, says 202 pending for good. | [3524](../../test/open/3524-1900-a-holder-that-slept-says-pending-for-good.py) |
+| Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
+| Wrong answer | [3551](../bugs/3551-mcps-report-makes-a-new-claim-at-each-retry.md) | MCP's `report` makes another claim each time that it is called with the same arguments. | [3551](../../test/open/3551-mcps-report-makes-a-new-claim-at-each-retry.py) |
+| Wrong answer | [3555](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | Importing an unchanged file again brings back a resolve that its agent has retracted, and closes a live bug. | [3555](../../test/open/3555-importing-again-brings-back-a-retracted-resolve.py) |
+| Wrong answer | [3556](../bugs/3556-importing-a-correction-again-undoes-its-retraction.md) | Importing an unchanged file again brings back a retracted observation, if an earlier line of the file is a retraction. | [3556](../../test/open/3556-importing-a-correction-again-undoes-its-retraction.py) |
+| Wrong answer | [3562](../bugs/3562-mcps-fetch-skips-files-after-a-retraction.md) | MCP's `fetch` leaves out a file of a standing claim, with no word, if another claim is retracted between two of its pages. | [3562](../../test/open/3562-mcps-fetch-skips-files-after-a-retraction.py) |
+| Wrong answer | [3570](../bugs/3570-a-local-claim-sent-again-with-its-at-is-a-second.md) | A `local` claim that is sent again with the reply's `at`, as the manual says, is a second claim if its agent had a pending retraction. | [3570](../../test/open/3570-a-local-claim-sent-again-with-its-at-is-a-second.py) |
+| Wrong answer | [3650](../bugs/3650-the-page-says-that-a-joined-regression-was-not-seen.md) | The page says "not seen since" of a resolved bug that was seen again under a joined subject. | [3650](../../test/open/3650-the-page-says-that-a-joined-regression-was-not-seen.py) |
+| Wrong answer | [3651](../bugs/3651-the-page-calls-a-copy-an-independent-origin.md) | The page's lineage says "2 independent origins" of one log and its copy. | [3651](../../test/open/3651-the-page-calls-a-copy-an-independent-origin.py) |
+| Wrong answer | [3652](../bugs/3652-a-joined-row-has-the-messages-of-one-member.md) | A joined bug's row on the page has the group's count beside the messages of one member. | [3652](../../test/open/3652-a-joined-row-has-the-messages-of-one-member.py) |
+| Wrong answer | [3653](../bugs/3653-the-page-gives-a-withdrawn-message-a-count.md) | The page shows Count 1 for a retracted observation and its relay, and the relay reads as if the relayer had retracted it. | [3653](../../test/open/3653-the-page-gives-a-withdrawn-message-a-count.py) |
+| Wrong answer | [3654](../bugs/3654-explain-counts-a-method-that-it-does-not-list.md) | The page and `explain` say "2 methods" beside witnesses that show one. | [3654](../../test/open/3654-explain-counts-a-method-that-it-does-not-list.py) |
+| Wrong answer | [3655](../bugs/3655-a-search-leaves-out-near-matches.md) | A search silently leaves out a finding if a word has punctuation after it, or is only part of its verdict. | [3655](../../test/open/3655-a-search-leaves-out-near-matches.py) |
+| Wrong answer | [3743](../bugs/3743-a-conclusion-stands-on-a-parent-that-has-fallen.md) | A conclusion counts though a parent has fallen with its crash. This is the rest of 3351. | [3743](../../test/open/3743-a-conclusion-stands-on-a-parent-that-has-fallen.py) |
+| Wrong answer | [4008](../bugs/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md) | Under a total, a cut-off node's old relay brings back a bug's expired witness without its resolve, so a fixed bug is open again and pages. | [4008](../../test/open/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.py) |
+| Wrong answer | 4035 | After a rekey, /v1/standing applies a revocation that came later than `as_of`, and forgets a void that came before. | [4035](../../test/open/4035-after-a-rekey-standing-applies-a-later-revocation.py) |
+| Wrong answer | 4037 | After a disk is put back from an image, a lost 202 that is sent again becomes another claim, and undoes its agent's retraction (3253). | [4037](../../test/open/4037-after-an-image-a-retry-undoes-its-retraction.py) |
+| Wrong answer | [4153](../bugs/4153-what-a-hold-does-not-cover.md) | A node that restarts in the middle of a restore forgets the hold, and serves the half as current while the restore still runs. | [4153](../../test/open/4153-a-restart-forgets-a-restores-hold.py) |
+| Wrong answer | 4154 | If the restore's node is cut off midway, the restore exits 0, and 30 s later the majority serves its half as current and pages resolved bugs. | [4154](../../test/open/long/4154-a-split-during-a-restore-pages-resolved-bugs.py) |
+| Wrong answer | 4157 | As 3252, but the pager's node is cut off during the restore. It catches up after the heal, and its pager pages every resolved bug. | [4157](../../test/open/long/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.py) |
+| Wrong answer | 4158 | As 3252, in a rolling upgrade: a node of de97a1f ignores the hold and pages resolved bugs, and the new restore exits 0 with no word of it. | [4158](../../test/open/4158-a-node-of-the-last-release-serves-half-a-restore.py) |
+| Wrong answer | 4160 | As 3252, 30 s later: once a restore is killed, the lab serves its half as the present state at full coverage, with no warning, and resolved bugs page. | [4160](../../test/open/long/4160-a-killed-restore-pages-resolved-bugs-after-30-s.py) |
+| Wrong answer | 4163 | As 4072, through a node of de97a1f: the torn snapshot is still written. After the advised --assume-expired, a restore exits 0 and reopens the fixed bug. | [4163](../../test/open/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.py) |
+| Wrong answer | 4190 | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
+| Wrong answer | 4191 | As 3503, but the agent that fixed a bug resolves it three more times in a bad spell. Under a total, a void of that spell reopens the bug. | [4191](../../test/open/4191-a-void-of-three-resolves-reopens-a-fixed-bug.py) |
+| Wrong answer | 4194 | As 3500, but by a clock: one slow host of two makes both forget what has expired. An expired id gets 404, and its relay stays pending. | [4194](../../test/open/4194-a-slow-peer-makes-a-node-forget-what-expired.py) |
+| Wrong answer | 4212 | An old copy of `data/` that is put into a freshly installed bundle is trusted, and so ends a lost lab's wait for its restore. | [4212](../../test/open/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.py) |
+| Wrong answer | 4213 | An ephemeral node's 201 still takes an unknown new node for its second copy, so after one lost disk a full answer lacks it. | [4213](../../test/open/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.py) |
+| Wrong answer | 4214 | A rekey makes a node that was put back from an image count in `connected`, though the answer lacks a retraction that it gave a 201. | [4214](../../test/open/4214-a-rekey-ends-a-rolled-back-nodes-debt.py) |
+| Wrong answer | 4217 | While one node still runs de97a1f, upgraded nodes count a rolled-back node in `connected` without its retraction. | [4217](../../test/open/4217-an-old-node-launders-a-rolled-back-nodes-debt.py) |
+| Wrong answer | 4219 | One machine on an old disk image ends a lost lab's wait for its restore, and the lab answers as whole. | [4219](../../test/open/4219-an-old-image-ends-the-wait-for-a-restore.py) |
+| Wrong answer | 4220 | Beside empty disks that still run de97a1f, an upgraded node on an old copy of its folder answers as the whole lab. | [4220](../../test/open/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.py) |
+| Wrong answer | 4243 | A joined list by prefix gives one bug twice, if an older member reaches the node between two pages. | [4243](../../test/open/4243-a-joined-list-by-prefix-gives-a-bug-twice.py) |
+| Wrong answer | 4245 | A copy of a Go panic that de97a1f imported counts anew, since the crash has a new subject: one agent's two runs give a count of 2. | [4245](../../test/open/4245-a-copy-of-a-renamed-go-panic-counts-anew.py) |
+| Wrong answer | [302](../bugs/302-recent-snapshot.md) | Machines that are rolled back together answer without their later 201s. So does one, if a copy from the last minute before a crash is written over its files. | None; a test asserts the present answer |
+| Wrong answer | [466](../bugs/466-one-folder-imported-at-once.md), [702](../bugs/702-piped-reports-imported-at-once.md) | Agents that race through the same files each count, with a command for each file, a long or late pipe, or an import of over an hour (old promise K25). | [466](../../test/open/466-racing-imports-each-count.py) |
+| Wrong answer | [332](../bugs/332-backdated-copy.md), [331](../bugs/331-copy-with-an-equal-time.md) | A copy of another agent's run counts as a second witness if it is backdated, or has the same time across a split, and the author has another run (old promise C14). | [332](../../test/open/332-a-backdated-copy-counts.py) |
+| Wrong answer | [432](../bugs/432-named-run-and-its-copy.md) | One file counts 2 if its copy is imported before its author imports it with `--run`. | [432](../../test/open/432-a-copy-that-comes-first-counts.py) |
+| Wrong answer | [449](../bugs/449-gcc-and-clang-split-a-crash.md), [772](../bugs/772-static-functions-in-capital-namespaces-join.md) | Two bugs are one finding, which invents a witness, for `Reader::get` and `Writer::get`, or `tga::open` and `pcx::open`, in one file with the same callers. 0.3.0 kept the second pair apart, and the first with clang's logs. | [449](../../test/open/449-methods-of-one-name-are-one-bug.py) |
+| Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A virtual machine that resumes with its clocks unmoved gives 404 at full `connected` for up to 5 s, and in a lab of two `fresh=true` is no remedy. | None; a test asserts the present answer |
+| Wrong answer | K12 | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
+| Wrong answer | [215](../bugs/215-what-escapes-a-revocation.md), [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A `void` misses what is pending or is backdated after it, and its further voids withdraw, for good, any later honest claim with one of their dates. | [215](../../test/open/215-a-void-misses-what-is-backdated-after-it.py) |
+| Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | None; a test asserts the present answer |
+| Wrong answer | K13 | A lab that has not run `upgrade finalize` keeps the wrong counts of 0.3.0, in imports under one `--run`, excerpts of one log and pending retractions. | None; a test asserts the present answer |
+| Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | None; a test asserts the present answer |
+| Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
+| Wrong answer | [824](../bugs/824-second-report-of-an-old-run-reopens.md) | A second file of an old `--run` reopens a resolved finding, and pages a regression that is none. | [824](../../test/open/824-a-second-file-of-an-old-run-reopens-a-bug.py) |
+| Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | None; a test asserts the present answer |
+| Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | None |
+| Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | None |
+| Wrong answer | K14 | The copy of a SARIF report that 0.3.0 imported counts once more if it holds a malformed address (261 and 1,093 of 5,000 generated). | None |
+| Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | None; a test asserts the present answer |
+| Wrong answer | K15 | With fewer than three hosts, or after an hour cut off, a wrong clock dates claims wrongly, and a `void` of the true span misses them. | None |
+| Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound though it has lost whole records from its end. | None |
+| Wrong answer | [1040](../bugs/1040-mcp-did-not-fit-common-hosts.md) | MCP's `explain` pages by offset, so it skips or repeats a witness if one comes or retracts between two pages. | None |
+| Page | [3152](../bugs/3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.md) | Behind two nginx with their defaults, the inner one of 1.29.7 or later and the outer one older, a watch gets no event. | [3152](../../test/open/3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.py) |
+| Page | [3154](../bugs/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.md) | Behind nginx with the defaults of 1.29.7 and later, an upload that takes over 15 s to reach the node gets no answer, however often it is tried. | [3154](../../test/open/long/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.py) |
+| Page | [3360](../bugs/3360-a-stuck-verifier-keeps-its-finding-past-every-patience.md) | A verifier that keeps asking and never answers takes its finding again each time that patience runs out, so nobody else gets it. | [3360](../../test/open/3360-a-stuck-verifier-keeps-its-finding-past-every-patience.py) |
+| Page | [3564](../bugs/3564-follower-stops-when-its-last-claim-expires.md) | If the claims at a follower's place expire and the index is then rebuilt, it stops. | None |
+| Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | None |
+| Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | None |
+| Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | None |
+| Page | 4241 ([409](../bugs/409-open-pager-pages-with-no-rise.md)) | A pager pages an open bug a second time, under a new number, after a resolve that closed nothing. | [4241](../../test/open/4241-a-resolve-that-closed-nothing-pages-again.py) |
+| Page | 4242 | A joined pager that is moved never pages a regression, if the resolve is dated by its fix and is on a finding that was linked meanwhile. | [4242](../../test/open/4242-a-moved-joined-pager-misses-a-regression.py) |
+| Page | 4244 | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
+| Page | 4246 | A pager that is away for a void and a clean restart of its node misses rises and falls, though every claim is held. | [4246](../../test/open/4246-a-void-and-a-restart-hide-a-rise-and-fall.py) |
+| Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
+| Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | None |
+| Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
+| Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
+| Hang or refusal | 3156 | Once a node serves its API over TLS, as the manual tells, `wait_ready` loops for ever in silence, and with it `upgrade_nodes`. | [3156](../../test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py) |
+| Hang or refusal | 3407 | After a node of the previous release is rekeyed, `upgrade finalize` passes without it, and the node can no longer start. | [3407](../../test/open/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.py) |
+| Hang or refusal | 3459 | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab, and nothing has said so. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
+| Hang or refusal | 3506 | Running the same `retain` again starts the grace anew, so a lab whose set-up script runs more often than the grace never drops. | [3506](../../test/open/3506-signing-the-same-policy-again-stops-expiry.py) |
+| Hang or refusal | [3552](../bugs/3552-a-watch-that-is-told-to-wait-floods-its-proxy.md) | `echomem watch` asks again thousands of times a second if it is told to wait for 3 s or more. | [3552](../../test/open/3552-a-watch-that-is-told-to-wait-floods-its-proxy.py) |
+| Hang or refusal | [3566](../bugs/3566-a-frozen-node-holds-a-call-for-minutes.md) | A call to a frozen node takes 90 s in Python, and 2 to 4 minutes in a command, where the manual gives 60 s and 15 s of retries. | [3566](../../test/open/long/3566-a-frozen-node-holds-a-call-for-minutes.py) |
+| Hang or refusal | [3567](../bugs/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.md) | MCP's `report` gives no answer for as long as its node cannot judge a publish, where `observe` says to try again after 15 s. | [3567](../../test/open/long/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.py) |
+| Hang or refusal | [3568](../bugs/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.md) | On an ephemeral node, a hiccup of the permanent ones makes `import` end with 1, as for bad input, and MCP say that nothing was published. | [3568](../../test/open/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.py) |
+| Hang or refusal | [3569](../bugs/3569-new-clients-cannot-publish-where-only-v1-is-routed.md) | Upgraded commands cannot publish through a proxy that routes only /v1 and gives 503 for the rest. The changelog does not say so. | [3569](../../test/open/3569-new-clients-cannot-publish-where-only-v1-is-routed.py) |
+| Hang or refusal | 4015 (K28) | A node whose disk its peers' claims have filled stays unwritable, and out of the lab, after nine tenths of its claims have expired. | [4015](../../test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py) |
+| Hang or refusal | [4063](../bugs/4063-backups-across-two-releases.md) | With nothing lost, a backup of a node of de97a1f fails after each drop. | None |
+| Hang or refusal | 4156 | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
+| Hang or refusal | 4211 | Upgrading a lab that was once made again and restored shuts out every ephemeral bundle from before that, for good. | [4211](../../test/open/long/4211-an-upgrade-strands-the-bundles-of-a-restored-lab.py) |
+| Hang or refusal | 4216 | A lab of one node whose `manifest` is damaged refuses every read for good, though its log is whole and the other manifest is sound. | [4216](../../test/open/4216-a-lone-node-with-a-bad-manifest-answers-nothing.py) |
+| Hang or refusal | 4218 | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
+| Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
+| Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | None; a test asserts the present answer |
+| Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | None; a test asserts the present answer |
+| Hang or refusal | [005](../bugs/005-a-node-that-stayed-behind.md) | A restarted node whose marking takes longer than the step and the grace is never ready. Two of its sightings had no known cause. | [005](../../test/open/long/005-starved-node-stays-a-cut-behind.py) |
+| Hang or refusal | K27 | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | None; a test asserts the present answer |
+| Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | None |
+| Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | None |
+| Hang or refusal | K30 | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | None |
+| Hang or refusal | [508](../bugs/508-long-split.md) | The brief's own ten-minute split took 138 s to heal on 1,000 nodes with a quarter of a core each, against 60. Before 0.3.0, 800 nodes with half a core took 57 s, and heals have since become slower. | [508](../../test/open/long/508-long-split.py) |
+| Hang or refusal | K32 | With no fault, a cut during a burst took up to 770 of 1,000 nodes out of service, refused 1,207 reads and delayed claims by 14.5 s, though `docs/expiry.md` says that reads go on. | None |
+| Hang or refusal | [509](../bugs/509-heal-while-collecting.md) | 160 nodes on two cores had 132 digests 63 s after a split of 50 s, and all refused reads. | [509](../../test/open/long/509-heal-while-collecting.py) |
+| Hang or refusal | [2061](../bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md) | A slow disk at the first root made sound nodes stop being ready 51 times, with 7,000 answers of 429 and a p99 of 17 s. The cause is unknown. | [2061](../../test/open/long/2061-a-slow-root-slows-a-crowded-lab.py) |
+| Hang or refusal | K34 | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | None |
+| Hang or refusal | K35 | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | None; a test asserts the present answer |
+| Hang or refusal | K36 | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
+| Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
+| Hang or refusal | K38 | A paged list or an export fails during a drop, and must be begun again (old promise E12). | None; a test asserts the present answer |
+| Other | [3013](../bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md) | The manual says to read a proof before sending it, and nothing shows what is in one. | [3013](../../test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py) |
+| Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
+| Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
+| Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | None |
+| Other | [006](../bugs/006-heal-and-overload-got-worse.md), [1120](../bugs/1120-a-crowded-lab-stores-half-in-an-overload.md) | A crowded lab at ten times its capacity stores 64 to 91% of it, and refuses some quiet publishes. In 006's case it stores about half of what 0.2.0 did. | [006](../../test/open/long/006-heal-and-overload-are-worse-than-the-release.py), [1120](../../test/open/long/1120-a-crowded-lab-stores-half-in-an-overload.py) |
+| Other | K37 | An overload can refuse reads at its onset or in batches, and a node that falls behind stays behind until the load falls. | None |
+| Other | [1121](../bugs/1121-a-quiet-publish-waits-on-full-cores.md) | Where a flood fills every core, a quiet publish takes 0.6 s at p99, and a chain 4 s. | [1121](../../test/open/long/1121-a-quiet-publish-waits-on-full-cores.py) |
+| Other | [1034](../bugs/1034-years-of-records.md) | Records are never dropped, and each change costs time in proportion to them: 110 ms at 208,000, with about 1 KB of memory each. Each new ephemeral machine adds one. | None |
+| Other | [1944](../bugs/1944-some-scenarios-fail-on-a-few-seeds.md), [818](../bugs/818-overload-tests-fail-on-some-seeds.md) | `ALabWhoseQueuesAreInItsSockets` fails on about one seed in 30, and the overload scenarios on a few in 100. | [1944](../../test/open/long/1944-some-scenarios-fail-on-a-few-seeds.py), [818](../../test/open/long/818-overload-tests-fail-on-some-seeds.py) |
+| Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | None |
+| Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
+| Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
+| Test | K44 | `TestReadersLetAllElseRunAfterASlice` (1 in 400) got a sleep, `TestABackupCostsWhatIsNewAndChangesNoFile` now leaves out dictionaries, and `TestMemoryForEachOrphan` skips under the race detector. | None |
+| Loose check | K45 | `copiesStay` still excuses the loss, with one disk, of a pending claim that had two copies and is older than the horizon. That rule went with 913's fix, so this checker would not see that loss return. The second checker would. | None |
+| Loose check | K46 | Both checkers hold an answer to its `connected` only when that is full. So a false "4 of 5", as in 1945, shows only in the simulation, and a build with no receipts for ephemeral claims passed on real processes. | None |
+| Loose check | K47 | CI does not run `test/outsider`, `TestAllFaultsTogether`, `TestAHundredNodes`, `TestProceduresUnderLoad`, `TestExpiryThroughDamagedLogs` or the ten-minute `TestHeal`. One of them was failing unnoticed (1341). | None |
+| Loose check | K48 | `copyMayHaveOutlasted` excuses a stored claim that is pending again, without asking that it was ever pending. It would hide the return of 1900. | None |
+| Loose check | K49 | Under a total, only the last far horizon is judged and "it cannot fail" in the fault tests. `judgeNotRaised` skips each finding with a void or a revoked agent, and `load` drops its lower bounds. | None |
+| Loose check | K50 | `test/checker` judges a joined count by the claims that are left, and has no curator, so it cannot see 1780 or 1781 again. | None |
+| Loose check | K51 | The second checker leaves out families that gain claims around a drop. Judging them gave eight alarms, which were not traced. | None |
+| Loose check | K52 | In labs with wrong clocks the second checker allows a `default_at` to move by any whole number of seconds. That was added after K11. | None |
+| Loose check | K53 | The second checker does not check `report`, signatures, drains, upgrades, full disks, slewed clocks, `fresh=true`, needless refusals, or heals of over about 10,000 claims. | None |
+| Loose check | K54 | A feed may repeat a claim for any claim of its group, along links that were withdrawn and into other verdicts. `mayComeBack` does not ask when a void came, and nothing demands that a voided key stays. | None |
+| Loose check | K55 | A refusal breaks no promise in the checker, so "every promise was kept" was said of runs in which no node answered for 40 s. | None |
+| Loose check | K56 | Drains, power cuts, wrong clocks and slow disks under a policy run only on a changed build, so the real feed's skipping of returns never meets them. | None |
+| Loose check | K57 | No fault test uses the default `void`, since all pass `--dated-only`. No planted bug has a wrong key, and no real node imports a retracted log again after expiry. | None |
+| Loose check | K59 | CI runs 3 of the 14 open cases, and ignores their result. 2061's has never reached a verdict, and 510's last passed. | None |
+| Loose check | K60 | Limits were set from failing runs: a crowded lab's slow root went from 300 ms to 475 and then 575, two more such limits are missed with no test, and one overload test leaves out its first 7 s. | None |
+| Loose check | K61 | Tests that were weakened and not restored: a batch's time limit, a missing fall under `--from now`, the position of a 0.2.0 store, memory for reads of packed claims, the share of claims sent plain, and `TestAnyMajorityRestartsAndNoFewer`'s excuses. | None |
+| Loose check | K62 | No review is recorded for the scripted planted cases and the move of two planted bugs (90db1573, 06b118f2), or for two simulated timings (eb339402, fa5ab2a9). Switched rules were tried on four seeds only. | None |
+| Limit | K8 | A 202 `local` goes with its disk (3,607 did on 1,000 nodes), and acknowledged claims that cite it stay pending; after a rekey they can only be purged. | None |
+| Limit | K9 | A lab with one permanent node gives 201 for one disk, however many ephemeral nodes it has, and in a lab of one node a flipped bit loses that claim. | None |
+| Limit | K18 | One enrolled node can confirm second copies that it does not keep, falsify `connected` and `ready`, and force a final drop as far as `--at-least` with no grace. | None |
+| Limit | K20 | Any one agent can resolve any finding, and so close it and its whole joined group for a pager with `--open`. The threat model does not list this. | None |
+| Limit | K22 | `withhold` erases nothing and cannot hide a subject, a reader can test a guess at withheld evidence or a hashed path, and a quiet lab keeps the bytes long after expiry. | None |
+| Limit | K23 | A proof still verifies after anyone who passes it on has taken out a retraction, void, revocation or earlier run, and then shows a higher count. | None |
+| Limit | K24 | A stolen authority key cannot be replaced, and a revocation does nothing on the far side of a split. | None |
+| Limit | K25 | Any process of the node's user that can reach its folder can supply signature tables under which any signature passes. | None |
+| Limit | K26 | Hearsay that is republished as an observation counts, and a node's owner can speak for all its agents. | None |
+
+## Leads
+
+None of these has been shown on real processes. These come from the journal:
+
+| Lead | What may go wrong |
+| --- | --- |
+| [480](../bugs/480-one-order-for-a-findings-states.md) | In one run, two pagers that never moved lacked a brief fall and rise in seven histories. The cause is not known. |
+| K65 | Ten times the peak, and 1,000 nodes on half a core, have no verdict. Samples show nodes catching up throughout, and digests first equal 57 s after the load. |
+| K66 | One heal had not ended after 200 s, and 10 of 18,000 reads failed in a five-minute overload. Neither was traced. |
+| K67 | Nobody from outside has tried the seven corner fixes, or the assembly decoder that reads peers' bytes, on real processes. Signing's constant time was never measured. |
+| K68 | The Containerfile has never been built, and no memory limit or systemd sandbox has been enforced. Caches and request budgets do not shrink with the cgroup, so a small container may be killed. |
+| K69 | Backups were not tried with a power cut under the folder, on a network file system, above 1.5 million claims, or with one claim damaged on every node. An upgrade was not tried with power cuts. |
+| K70 | A drain lists the whole pool, and its memory with 800,000 orphans was not measured. A mass release ran on three nodes only. |
+| K71 | A void that covers an agent's first and last report of a run, after expiry took those between, leaves the run to a copy. |
+| K72 | Many batches of under 4 MiB on narrow lines have no pace, and one large batch there made its node refuse reads before it had one. |
+| [864](../bugs/864-batch-item-followed-a-refused-one.md), [730](../bugs/730-late-retry-during-a-refill.md) | A retry may make a second claim after a restart forgets a refused clock, or on a machine that resumes from an old image. |
+| [1001](../bugs/1001-delay-taken-for-a-wrong-clock.md) | No test reaches two wrong clocks in a row on one path. |
+| [914](../bugs/914-password-after-a-masked-word.md) to 919 | Their reports were lost, so the fixes were made from the titles and may be of other faults. 914 is a published password. |
+| K75 | `upgrade finalize` can miss a node that has just gone back, which then stops. |
+| K76 | MCP's bound of 10,000 tokens was never held against a real tokenizer, and a host may give its model each answer twice. |
+
+These come from testers who read the code at de97a1f, and had no time to try them:
+
+- **Store.** Most cases run with `GOMAXPROCS=2`, and the forked writer needs 4: refill or restore with 6 while a write fails. Kill a node within 10 s of a void under
+  fast load, and resume a watch, a ranked list and `/v1/standing`. Nothing reads back a claim that is packed as it is published: send extreme bodies, kill, and verify.
+  Move a log file away for one start, and see whether its dictionary is swept.
+- **Counts.** After each kind of withdrawal or drop in a joined bug, a node that was asked all along must agree with one that has just restarted. Twenty watches with
+  mixed thresholds, half of them stalled, must each get what one gets alone. Withdrawal is coded in both `counting` and `query`, so compare `stands` with `witnesses`.
+  A retraction with `--at` may change a conclusion's numbers and not its `version`. When a run's first reporter retracts, a later copy may reopen the finding.
+  A chain of conclusions by an agent with two keys looks quadratic.
+- **Copies.** No node knows who has a second copy. Restart a publisher while its keeper is wiped, retired or moved into its zone, and then lose it.
+- **Pagers.** Behind a round-robin proxy, an answer at full coverage that is 5 s old may bring a false fall just after a split.
+- **Retries.** Retry one `default_at` across `upgrade finalize`, a kill, a purge and a clock's correction, with a retraction between. A line with an empty `key` and a
+  run may come back after its retraction.
+- **Clients.** A signal in the middle of a Python stream's event may skip it. A batch's reply that an old nginx cuts is not retried. TLS was not tried under faults.
+- **Hosts.** On NFS, `verify` may run on a live node. A node reads its cgroup's limits only once.
+- **Scale.** Labs of 100 nodes with a policy, zones and ephemeral nodes together, links with added delay, and a mixed lab under power cuts.
