@@ -37,8 +37,8 @@ type Change struct {
 	KeyFile string `json:"key_file,omitempty"`
 	// Misdated is what a void found beside its span.
 	Misdated client.Misdated `json:"misdated,omitzero"`
-	// Tightened is set if a policy keeps less than the last that the node knew, and nothing more. It then takes back no mistake.
-	Tightened bool `json:"-"`
+	// Loosened is set if a policy keeps more than the last that the node knew.
+	Loosened bool `json:"-"`
 	// Withheld is the claim that Withhold hid.
 	Withheld string `json:"withheld,omitempty"`
 	// Retired are the nodes that Retire took off the roster.

@@ -67,8 +67,7 @@ func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy c
 		return Change{}, err
 	}
 	change, err := a.send(ctx, record)
-	signed := given.Over(present.Retention, unset)
-	change.Tightened = present.KeepsMoreThan(signed) && !signed.KeepsMoreThan(present.Retention)
+	change.Loosened = given.Over(present.Retention, unset).KeepsMoreThan(present.Retention)
 	return change, err
 }
 

@@ -21,17 +21,27 @@ const saveLivedEvery = time.Minute
 func (c *Collector) recall() {
 	c.memory.sure.Store(c.Lived().Sure)
 	c.memory.abandoned.Store(c.store.Manifest().Record().Abandoned)
+	if kept := c.store.Manifest().Record().Kept; kept.Cut == c.Cut().name() {
+		c.kept = kept.Claims
+	}
 }
 
-// Lived returns what was last saved. A store that has made a cut without saving any has lived until its last claim came.
+// saveKept passes over an error, after which a restart puts the far horizon off by a cut.
+func (c *Collector) saveKept() {
+	if c.policy().Total != 0 {
+		_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Kept = manifest.Kept{Cut: c.Cut().name(), Claims: c.kept} })
+	}
+}
+
+// Lived returns what was last saved. A store under a policy that has saved none has lived until its last claim came.
 func (c *Collector) Lived() manifest.Lived {
-	saved, policy := c.store.Manifest().Record().Lived, c.Cut().Policy
-	if saved.Offered != 0 || policy == 0 || c.store.Arrivals == nil {
+	saved, policy := c.store.Manifest().Record().Lived, c.policy()
+	if saved.Offered != 0 || !policy.Expires() || c.store.Arrivals == nil {
 		return saved
 	}
 	_, last := c.store.Arrivals.Around(time.Now())
 	at := int64(c.store.Arrivals.Of(max(1, last.End) - 1).At())
-	return manifest.Lived{Sure: at, Offered: at, Policy: policy}
+	return manifest.Lived{Sure: at, Offered: at, Policy: policy.Issued}
 }
 
 // KeepLived takes what the Machine has lived through, and saves the memory if that is due. It does not wait.
@@ -39,7 +49,11 @@ func (c *Collector) KeepLived(l manifest.Lived) {
 	c.memory.sure.Store(l.Sure)
 	was, abandoned := c.store.Manifest().Record(), c.Abandoned()
 	fell := min(l.Sure-was.Lived.Sure, l.Offered-was.Lived.Offered) < -skew.Microseconds()
-	rose := l.Sure-was.Lived.Sure > saveLivedEvery.Microseconds()
+	every := saveLivedEvery
+	if p := c.policy(); p.Expires() && (l.Behind > 0 || l.Offered-l.Sure > skew.Microseconds()) { // or restarts could keep a step from ever standing
+		every = min(every, p.AtLeast/10)
+	}
+	rose := l.Sure-was.Lived.Sure > every.Microseconds() || l.Behind < was.Lived.Behind
 	if (fell || rose || l.Policy != was.Lived.Policy || abandoned > was.Abandoned) && c.memory.saving.CompareAndSwap(false, true) {
 		go func() { // after an error it is due again
 			_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Lived, r.Abandoned = l, c.Abandoned() })

@@ -96,7 +96,6 @@ func TestALooserPolicyLeavesWordOfHowFarTheLabHadDropped(t *testing.T) {
 func TestAStoreThatSavedNoLivedTimeHasLivedUntilItsLastClaimCame(t *testing.T) {
 	l, before := newLoneStore(t), time.Now().UnixMicro()
 	l.ingest(0)
-	l.do(l.propose(), Mark, Drop, Settle)
 	if got := l.Lived().Sure; got < before || got > time.Now().UnixMicro() {
 		t.Errorf("it has lived until %d, and the claim came just after %d", got, before)
 	}

@@ -42,3 +42,16 @@ func TestAForecastHasAllThatLaterRoundsDrop(t *testing.T) {
 		}
 	}
 }
+
+func TestATotalsRoundsGoOnAfterARestart(t *testing.T) {
+	l := newLoneStore(t)
+	l.latest.Total, l.latest.KeepCount = 10, 1
+	for i := range time.Duration(30) {
+		l.ingest((2 + i) * time.Hour)
+	}
+	l.do(l.propose(), Mark, Drop, Settle)
+	l.restart()
+	if l.settle(); l.store.Stats().Claims != 10 {
+		t.Errorf("%d claims stay, at the cut %+v", l.store.Stats().Claims, l.Cut())
+	}
+}

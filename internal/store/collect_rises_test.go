@@ -75,6 +75,8 @@ func TestNoDropMakesAnOversizedGroupSmallEnoughToJoin(t *testing.T) {
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the links that make it too large", true, links...)
+	collect(t, s, w.sweepPast())
+	w.holds(s, "those links, once nothing about the group stays", false, links...)
 }
 
 func TestAnOldCopyIsAcceptedIfItsSubjectIsLinked(t *testing.T) {

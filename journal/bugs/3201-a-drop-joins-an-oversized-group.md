@@ -4,6 +4,6 @@ Found by a model that tested from outside. A total took the old links of a group
 
 **Cause.** Nothing kept the links of a group that was too large to be joined.
 
-**Fix.** They stay as those of any other group do. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
+**Fix.** They stay while a claim about any of its subjects does. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestNoDropMakesAnOversizedGroupSmallEnoughToJoin`.

@@ -45,6 +45,6 @@ A drop cannot be undone, and many losses came of one that rested on a guess. Thi
 ## Cost
 
 Nothing expires while half of the permanent nodes are away, even one of two. A full disk can stay full for a grace longer. `retain --now` ends either wait.
-`retain` exits 1 in a minority, unless the policy only keeps less or says `--now`.
+`retain` exits 1 in a minority, unless the policy says `--now` and keeps no more than the last.
 
 Topic: Expiry

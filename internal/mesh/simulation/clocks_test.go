@@ -110,5 +110,9 @@ func TestDeadMachinesWrongClocksMoveNobodysTime(t *testing.T) {
 	w.run(15 * time.Second)
 	w.all[2].skew = time.Hour
 	w.run(10 * time.Second)
+	w.all[1].kill()
+	w.run(15 * time.Second)
+	w.all[1].start()
+	w.run(10 * time.Second)
 	atMost(t, "the error of a right clock's dates", w.all[0].dates().Abs(), 0)
 }
