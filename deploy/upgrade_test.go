@@ -53,6 +53,8 @@ func upgrade(t *testing.T, version, source, oldArchive string) {
 	if steps == "" || !found {
 		t.Fatal("the changelog has no steps, or the released guide no place for them")
 	}
+	// By the changelog, a lab that is made again is ready only after its restore, which needs the operator's token.
+	after = strings.NewReplacer("done\nwait_ready rack1\nexport", "done\nexport", "| echomem restore -\n", "| echomem restore - --dir lab/nodes/rack1\n").Replace(after)
 	guide := useArchive(before, oldArchive) + "\n## Upgrade\n" + useArchive(steps, archive(t)) + "\n## " + after
 	checks := read(t, filepath.Join(source, "deploy/testdata/checks.sh")) + read(t, "testdata/upgrade.sh") + read(t, "testdata/upgrade-"+version+".sh")
 	followGuide(t, guide, checks, []int{http.StatusServiceUnavailable}, "OLD_SOURCE="+source, "OLD_PROGRAM="+unpack(t, oldArchive))

@@ -62,5 +62,5 @@ ECHOMEM_API=http://127.0.0.1:$port ECHOMEM_TOKEN=$(token "$lab/again")
 serve "$eight" "$lab/again/nodes/n0000"
 sleep 1
 TIMEFORMAT="restore: %R s, CPU %U + %S"
-time taskset -c "$eight" "$program" restore "$lab/backup"
+time taskset -c "$eight" "$program" restore "$lab/backup" --dir "$lab/again/nodes/n0000"
 stop

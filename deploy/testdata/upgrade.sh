@@ -101,4 +101,10 @@ before_export_and_restore_2() {
 	gzip <old.jsonl >lab.jsonl.gz
 }
 
-before_export_and_restore_3() { [[ $(blocks rack1 operator) == "$blocks_before" ]] || fail "an old export was not restored whole"; }
+# The founders answer once the guide has retired the machine that is gone.
+eval "released_$(declare -f after_export_and_restore)"
+after_export_and_restore() {
+	wait_ready rack1
+	[[ $(blocks rack1 operator) == "$blocks_before" ]] || fail "an old export was not restored whole"
+	released_after_export_and_restore
+}

@@ -27,7 +27,8 @@ At first a watch leapt over that, and told only the difference between its ends.
 - No node answers reads while a restore brings claims into a running lab. With `--latest` and a few lost claims, that lasts from the first of them until the rest of the snapshot's keys have been asked about. Publishes and stale reads go on.
 - Such a restore now needs `--dir`.
 - A restored bug that is open at the end is told with its whole past. Those events are marked as overtaken.
-- A restore that stalls holds reads for as long as its process lives. `echomem_ready` is then 0, and `/healthz` says why (4159). `/readyz` stays 200.
+- A restore that stalls holds reads for as long as its process lives. `echomem_ready` is then 0, and `/healthz` says why (4159).
+- `/readyz` stays 200 during a hold, so it no longer means that reads are answered. All nodes are held together, so with a 503 a balancer would have no node left for publishes, or for the restore itself.
 
 ## What is left
 
