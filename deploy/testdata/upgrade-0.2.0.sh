@@ -49,7 +49,6 @@ check_released() {
 	everywhere 500 aged
 	echomem retain --at-least 2d --grace 1s --yes --authority lab/authority.key
 	everywhere 10 aged
-	# The rest of the guide cites an id from 1970.
 	echomem retain --all --authority lab/authority.key
 	everywhere null horizon
 }
@@ -60,4 +59,10 @@ counts_may_differ() { echo true; }
 kill() {
 	[[ $1 != -KILL || ! -e pager.state ]] || becomes false jq -s 'last | has("begin") or has("unsure")' pager.state
 	builtin kill "$@"
+}
+
+# The released check cites an id from 1970, which counts as expired even once the policy has ended.
+before_the_pending_pool_1() {
+	as rack1 triage-1 relay --allow-pending "$(printf '%016x-%064x' "$(date +%s%6N)" 1)"
+	[[ $(pending) == 1 ]] || fail "nothing is pending"
 }
