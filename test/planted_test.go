@@ -75,12 +75,15 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 		return run
 	},
 	"power-cut": func(t *testing.T, plan lab.Plan) *recorded {
-		l := upOnRealDisks(t, plan)
-		run := recordAt(t, l, 1000)
-		run.play("orphan", rareCase.orphan)
-		time.Sleep(7 * time.Second)
-		l.CutPower(l.All()...)
-		l.Start(l.All()...)
+		l, run := cutAllPower(t, plan)
+		l.AwaitReady(l.All()...)
+		return run
+	},
+	// Nodes that all notice a loss wait for the operator, and answer nothing that could be judged.
+	"power-cut-and-go-on": func(t *testing.T, plan lab.Plan) *recorded {
+		l, run := cutAllPower(t, plan)
+		l.Await("listening", listening, l.All()...)
+		l.Found(0, "--again")
 		l.AwaitReady(l.All()...)
 		return run
 	},
@@ -194,4 +197,14 @@ func splitCrashAndWipe(t *testing.T, plan lab.Plan) *recorded {
 	l.Heal()
 	time.Sleep(2 * time.Second)
 	return run
+}
+
+func cutAllPower(t *testing.T, plan lab.Plan) (*lab.Lab, *recorded) {
+	l := upOnRealDisks(t, plan)
+	run := recordAt(t, l, 1000)
+	run.play("orphan", rareCase.orphan)
+	time.Sleep(7 * time.Second)
+	l.CutPower(l.All()...)
+	l.Start(l.All()...)
+	return l, run
 }
