@@ -4,6 +4,4 @@ Found by a model that tested from outside. One of two hosts stayed slow for `--a
 
 **Cause.** How long a step back had stood was kept only in memory.
 
-**Fix.** It is saved. A peer that was down for long still differs by that time.
-
-**Test.** `TestAStepBackGoesOnStandingThroughRestarts`.
+**Still open.** It is saved now, but the nodes still differ by the time since the last save and the time down, and the case still fails. Left to try: have drops follow a step back at half of `--at-least`, and dating only at its end.

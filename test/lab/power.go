@@ -93,12 +93,17 @@ func cutAll(l *Lab, rng *rand.Rand) {
 func cutWhileCollecting(l *Lab, rng *rand.Rand)  { l.whileCollecting(rng, l.CutPower) }
 func killWhileCollecting(l *Lab, rng *rand.Rand) { l.whileCollecting(rng, l.Kill) }
 
+// A store of largeStore claims waits until a quarter of them are due. Under a steady load each wait is a third longer than the last.
+const largeStore = 10_000
+
 // whileCollecting ends a node within milliseconds of the moment at which its horizon moves, three times.
 func (l *Lab) whileCollecting(rng *rand.Rand, end func(...int)) {
 	node := rng.IntN(len(l.Nodes))
 	for range 3 {
 		l.AwaitReady(node)
-		before := l.Status(node).Horizon
+		status := l.Status(node)
+		before := status.Horizon
+		l.RenewPolicy = l.RenewPolicy || status.Claims >= largeStore
 		l.renewPolicy(node)
 		moved := func(s httpapi.Status) bool { return s.Horizon != before }
 		for began := time.Now(); !moved(l.Status(node)); time.Sleep(time.Millisecond) {
