@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 147 open bugs, worst kind first, and 102 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 146 open bugs, worst kind first, and 102 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -8,10 +8,11 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
-| Loss | 4183 | Of two hosts, a replaced one with a slow clock gives 201s that expire in a second, though it is connected and its peer tells it the time. | [4183](../../test/open/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.py) |
-| Loss | 4210 | After the recipe for a lost lab, a surviving machine that is retired never hands over the 201s that it alone holds. | [4210](../../test/open/long/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.py) |
-| Loss | 4215 | The only holder's search for damage reads its page cache and not its disk, so a drain exits 0 and a 201 is lost at the next reboot. | [4215](../../test/open/4215-a-drains-read-back-reads-only-the-page-cache.py) |
-| Loss | [4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) | A machine that was down for days boots cut off with a slow clock. Its lone claims expire at the first cut after the heal, within `--at-least`. | None |
+| Loss | [4183](../bugs/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.md) | Of two hosts, a replaced one with a slow clock gives 201s that expire in a second, though it is connected and its peer tells it the time. | [4183](../../test/open/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.py) |
+| Loss | [4185](../bugs/4185-a-restart-makes-nodes-differ-on-whether-a-step-has-stood.md) | A restart begins the wait for a step back anew, so one node takes slow-dated claims while the other's time has not fallen. They expire in seconds. | [4185](../../test/open/4185-a-restart-makes-nodes-differ-on-whether-a-step-has-stood.py) |
+| Loss | [4210](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | After the recipe for a lost lab, a surviving machine that is retired never hands over the 201s that it alone holds. | [4210](../../test/open/long/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.py) |
+| Loss | [4215](../bugs/4215-a-drains-read-back-reads-only-the-page-cache.md) | The only holder's search for damage reads its page cache and not its disk, so a drain exits 0 and a 201 is lost at the next reboot. | [4215](../../test/open/4215-a-drains-read-back-reads-only-the-page-cache.py) |
+| Loss | [4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) | A machine that was down for days boots cut off with a slow clock. Its lone claims expire at the first cut after the heal, within `--at-least`. | [4300](../../test/open/4300-a-clock-that-stood-still-dates-claims-that-expire-early.py) |
 | Loss | [145](../bugs/145-split-lost-both-witnesses.md) | In an uneven split that outlasts `--at-least` and the grace, the majority drops its lone witness, so a confirmed exploit is never counted. | [145](../../test/open/145-an-uneven-split-drops-a-witness.py) |
 | Loss | K3 | The two roots hold each other's second copies, so losing those two disks at once usually loses 201s: the survivors lacked up to 90 after 22 of 32 double kills. | None |
 | Loss | 1022 | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
@@ -21,7 +22,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [K6](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two disks of three are wiped, an export to a pipe or a new name succeeds without the claims that only they held. | [K6](../../test/open/K6-an-export-succeeds-without-lost-claims.py) |
 | Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A claim with an old `at` can expire between two backups, if they are further apart than `--grace`, or after `--now`. | None |
 | Loss | [175](../bugs/175-assume-ready-skipped-the-reclaim.md) | A pending block that was imported is not copied again by the node that took it, so it has one disk. | None |
-| Hole | 4221 | A node that knows that it has lost a record shows withheld text again once any other record comes, such as a new agent's key file. | [4221](../../test/open/4221-an-agents-key-makes-up-for-a-lost-withholding.py) |
+| Hole | [4221](../bugs/4221-an-agents-key-makes-up-for-a-lost-withholding.md) | A node that knows that it has lost a record shows withheld text again once any other record comes, such as a new agent's key file. | [4221](../../test/open/4221-an-agents-key-makes-up-for-a-lost-withholding.py) |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a secret that reads as an ordinary word, or is in a subject's host or path. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that three claims shared, withheld or not, outlasts expiry in dictionaries that go to every peer and backup. The limit was written after passwords were found there. | None |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | MCP's guard misses invented evidence, what its node lacks, and parts of a withheld text that was read elsewhere, so an echo counts as a witness. | None |
@@ -32,7 +33,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [3259](../bugs/3259-one-import-gets-two-dates-and-a-race-counts-twice.md) | Two agents that import the same logs, each in one command, count twice if one's node learns the lab's time during its import. | [3259](../../test/open/3259-one-import-gets-two-dates-and-a-race-counts-twice.py) |
 | Wrong answer | [3265](../bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md) ([1002](../bugs/1002-clients-take-the-nodes-clock.md)) | A resolve hides a later regression if its program's clock is fast, or if one host of two has a wrong clock (K15). | [3265](../../test/open/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.py) |
 | Wrong answer | [3267](../bugs/3267-K11-clocks-that-step-back-hide-a-regression.md) (K11) | When three clocks of five go back a minute, a right default_at is moved back too, and hides a regression. | [3267](../../test/open/3267-K11-clocks-that-step-back-hide-a-regression.py) |
-| Wrong answer | 3309b | A second record that the last release left of a claim, which it then dropped, still comes back at a rebuild. | [3309b](../../test/open/3309b-a-stray-of-the-last-releases-drop-comes-back.py) |
+| Wrong answer | [3309b](../bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md) | A second record that the last release left of a claim, which it then dropped, still comes back at a rebuild. | [3309b](../../test/open/3309b-a-stray-of-the-last-releases-drop-comes-back.py) |
 | Wrong answer | [3350](../bugs/3350-one-job-counts-twice-through-conclusions.md) | One job makes `exploitable` count 2 when an agent concludes it from a copy of the job's log, which the node itself calls a copy. | [3350](../../test/open/3350-one-job-counts-twice-through-conclusions.py) |
 | Wrong answer | [3351](../bugs/3351-a-conclusion-outlives-its-retracted-parent.md) | A conclusion goes on counting after its only parent is retracted, if that parent is a derivation. | [3351](../../test/open/3351-a-conclusion-outlives-its-retracted-parent.py) |
 | Wrong answer | [3352](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A bug whose fix did not work stays closed however many agents crash the fixed code, if they give --built-at as the manual says. | [3352](../../test/open/3352-built-at-hides-a-fix-that-did-not-work.py) |
@@ -42,7 +43,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [3357](../bugs/3357-a-drop-gives-a-copier-evidence-of-its-own.md) | A drop raises `own_evidence`: a witness who only repeated another's evidence comes to look independent. | [3357](../../test/open/3357-a-drop-gives-a-copier-evidence-of-its-own.py) |
 | Wrong answer | [3358](../bugs/3358-search-misses-a-turkish-or-greek-verdict.md) | A search finds nothing if one of its words is a verdict with a dotless i or a final sigma. | [3358](../../test/open/3358-search-misses-a-turkish-or-greek-verdict.py) |
 | Wrong answer | [3359](../bugs/3359-a-runs-own-reporter-is-called-its-copier.md) | Agents that conclude from their own crashes are dismissed as copiers, if somebody who copied their logs concluded first. | [3359](../../test/open/3359-a-runs-own-reporter-is-called-its-copier.py) |
-| Wrong answer | 3454 ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
+| Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
 | Wrong answer | [3524](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) ([195](../bugs/195-old-pending-claim-had-one-copy.md)) | A node that held a pending claim's second copy, and slept while that was accepted and expired, says 202 pending for good. | [3524](../../test/open/3524-1900-a-holder-that-slept-says-pending-for-good.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
 | Wrong answer | [3551](../bugs/3551-mcps-report-makes-a-new-claim-at-each-retry.md) | MCP's `report` makes another claim each time that it is called with the same arguments. | [3551](../../test/open/3551-mcps-report-makes-a-new-claim-at-each-retry.py) |
@@ -58,25 +59,24 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [3655](../bugs/3655-a-search-leaves-out-near-matches.md) | A search silently leaves out a finding if a word has punctuation after it, or is only part of its verdict. | [3655](../../test/open/3655-a-search-leaves-out-near-matches.py) |
 | Wrong answer | [3743](../bugs/3743-a-conclusion-stands-on-a-parent-that-has-fallen.md) | A conclusion counts though a parent has fallen with its crash. This is the rest of 3351. | [3743](../../test/open/3743-a-conclusion-stands-on-a-parent-that-has-fallen.py) |
 | Wrong answer | [4008](../bugs/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md) | Under a total, a cut-off node's old relay brings back a bug's expired witness without its resolve, so a fixed bug is open again and pages. | [4008](../../test/open/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.py) |
-| Wrong answer | 4035 | After a rekey, /v1/standing applies a revocation that came later than `as_of`, and forgets a void that came before. | [4035](../../test/open/4035-after-a-rekey-standing-applies-a-later-revocation.py) |
-| Wrong answer | 4037 | After a disk is put back from an image, a lost 202 that is sent again becomes another claim, and undoes its agent's retraction (3253). | [4037](../../test/open/4037-after-an-image-a-retry-undoes-its-retraction.py) |
+| Wrong answer | [4035](../bugs/4035-after-a-rekey-standing-applies-a-later-revocation.md) | After a rekey, /v1/standing applies a revocation that came later than `as_of`, and forgets a void that came before. | [4035](../../test/open/4035-after-a-rekey-standing-applies-a-later-revocation.py) |
+| Wrong answer | [4037](../bugs/4037-after-an-image-a-retry-undoes-its-retraction.md) | After a disk is put back from an image, a lost 202 that is sent again becomes another claim, and undoes its agent's retraction (3253). | [4037](../../test/open/4037-after-an-image-a-retry-undoes-its-retraction.py) |
 | Wrong answer | [4153](../bugs/4153-what-a-hold-does-not-cover.md) | A node that restarts in the middle of a restore forgets the hold, and serves the half as current while the restore still runs. | [4153](../../test/open/4153-a-restart-forgets-a-restores-hold.py) |
-| Wrong answer | 4154 | If the restore's node is cut off midway, the restore exits 0, and 30 s later the majority serves its half as current and pages resolved bugs. | [4154](../../test/open/long/4154-a-split-during-a-restore-pages-resolved-bugs.py) |
-| Wrong answer | 4157 | As 3252, but the pager's node is cut off during the restore. It catches up after the heal, and its pager pages every resolved bug. | [4157](../../test/open/long/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.py) |
-| Wrong answer | 4158 | As 3252, in a rolling upgrade: a node of de97a1f ignores the hold and pages resolved bugs, and the new restore exits 0 with no word of it. | [4158](../../test/open/4158-a-node-of-the-last-release-serves-half-a-restore.py) |
-| Wrong answer | 4160 | As 3252, 30 s later: once a restore is killed, the lab serves its half as the present state at full coverage, with no warning, and resolved bugs page. | [4160](../../test/open/long/4160-a-killed-restore-pages-resolved-bugs-after-30-s.py) |
-| Wrong answer | 4163 | As 4072, through a node of de97a1f: the torn snapshot is still written. After the advised --assume-expired, a restore exits 0 and reopens the fixed bug. | [4163](../../test/open/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.py) |
-| Wrong answer | 4190 | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
-| Wrong answer | 4191 | As 3503, but the agent that fixed a bug resolves it three more times in a bad spell. Under a total, a void of that spell reopens the bug. | [4191](../../test/open/4191-a-void-of-three-resolves-reopens-a-fixed-bug.py) |
-| Wrong answer | 4194 | As 3500, but by a clock: one slow host of two makes both forget what has expired. An expired id gets 404, and its relay stays pending. | [4194](../../test/open/4194-a-slow-peer-makes-a-node-forget-what-expired.py) |
-| Wrong answer | 4212 | An old copy of `data/` that is put into a freshly installed bundle is trusted, and so ends a lost lab's wait for its restore. | [4212](../../test/open/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.py) |
-| Wrong answer | 4213 | An ephemeral node's 201 still takes an unknown new node for its second copy, so after one lost disk a full answer lacks it. | [4213](../../test/open/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.py) |
-| Wrong answer | 4214 | A rekey makes a node that was put back from an image count in `connected`, though the answer lacks a retraction that it gave a 201. | [4214](../../test/open/4214-a-rekey-ends-a-rolled-back-nodes-debt.py) |
-| Wrong answer | 4217 | While one node still runs de97a1f, upgraded nodes count a rolled-back node in `connected` without its retraction. | [4217](../../test/open/4217-an-old-node-launders-a-rolled-back-nodes-debt.py) |
-| Wrong answer | 4219 | One machine on an old disk image ends a lost lab's wait for its restore, and the lab answers as whole. | [4219](../../test/open/4219-an-old-image-ends-the-wait-for-a-restore.py) |
-| Wrong answer | 4220 | Beside empty disks that still run de97a1f, an upgraded node on an old copy of its folder answers as the whole lab. | [4220](../../test/open/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.py) |
-| Wrong answer | 4243 | A joined list by prefix gives one bug twice, if an older member reaches the node between two pages. | [4243](../../test/open/4243-a-joined-list-by-prefix-gives-a-bug-twice.py) |
-| Wrong answer | 4245 | A copy of a Go panic that de97a1f imported counts anew, since the crash has a new subject: one agent's two runs give a count of 2. | [4245](../../test/open/4245-a-copy-of-a-renamed-go-panic-counts-anew.py) |
+| Wrong answer | [4154](../bugs/4154-a-split-during-a-restore-pages-resolved-bugs.md) | If the restore's node is cut off midway, the restore exits 0, and 30 s later the majority serves its half as current and pages resolved bugs. | [4154](../../test/open/long/4154-a-split-during-a-restore-pages-resolved-bugs.py) |
+| Wrong answer | [4157](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | As 3252, but the pager's node is cut off during the restore. It catches up after the heal, and its pager pages every resolved bug. | [4157](../../test/open/long/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.py) |
+| Wrong answer | [4158](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | As 3252, in a rolling upgrade: a node of de97a1f ignores the hold and pages resolved bugs, and the new restore exits 0 with no word of it. | [4158](../../test/open/4158-a-node-of-the-last-release-serves-half-a-restore.py) |
+| Wrong answer | [4160](../bugs/4160-a-killed-restore-pages-resolved-bugs-after-30-s.md) | As 3252, 30 s later: once a restore is killed, the lab serves its half as the present state at full coverage, with no warning, and resolved bugs page. | [4160](../../test/open/long/4160-a-killed-restore-pages-resolved-bugs-after-30-s.py) |
+| Wrong answer | [4163](../bugs/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.md) | As 4072, through a node of de97a1f: the torn snapshot is still written. After the advised --assume-expired, a restore exits 0 and reopens the fixed bug. | [4163](../../test/open/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.py) |
+| Wrong answer | [4190](../bugs/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md) | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
+| Wrong answer | [4191](../bugs/4191-a-void-of-three-resolves-reopens-a-fixed-bug.md) | As 3503, but the agent that fixed a bug resolves it three more times in a bad spell. Under a total, a void of that spell reopens the bug. | [4191](../../test/open/4191-a-void-of-three-resolves-reopens-a-fixed-bug.py) |
+| Wrong answer | [4194](../bugs/4194-a-slow-peer-makes-a-node-forget-what-expired.md) | As 3500, but by a clock: one slow host of two makes both forget what has expired. An expired id gets 404, and its relay stays pending. | [4194](../../test/open/4194-a-slow-peer-makes-a-node-forget-what-expired.py) |
+| Wrong answer | [4212](../bugs/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.md) | An old copy of `data/` that is put into a freshly installed bundle is trusted, and so ends a lost lab's wait for its restore. | [4212](../../test/open/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.py) |
+| Wrong answer | [4213](../bugs/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.md) | An ephemeral node's 201 still takes an unknown new node for its second copy, so after one lost disk a full answer lacks it. | [4213](../../test/open/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.py) |
+| Wrong answer | [4217](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | While one node still runs de97a1f, upgraded nodes count a rolled-back node in `connected` without its retraction. | [4217](../../test/open/4217-an-old-node-launders-a-rolled-back-nodes-debt.py) |
+| Wrong answer | [4219](../bugs/4219-an-old-image-ends-the-wait-for-a-restore.md) | One machine on an old disk image ends a lost lab's wait for its restore, and the lab answers as whole. | [4219](../../test/open/4219-an-old-image-ends-the-wait-for-a-restore.py) |
+| Wrong answer | [4220](../bugs/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.md) | Beside empty disks that still run de97a1f, an upgraded node on an old copy of its folder answers as the whole lab. | [4220](../../test/open/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.py) |
+| Wrong answer | [4243](../bugs/4243-a-joined-list-by-prefix-gives-a-bug-twice.md) | A joined list by prefix gives one bug twice, if an older member reaches the node between two pages. | [4243](../../test/open/4243-a-joined-list-by-prefix-gives-a-bug-twice.py) |
+| Wrong answer | [4245](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a Go panic that de97a1f imported counts anew, since the crash has a new subject: one agent's two runs give a count of 2. | [4245](../../test/open/4245-a-copy-of-a-renamed-go-panic-counts-anew.py) |
 | Wrong answer | [302](../bugs/302-recent-snapshot.md) | Machines that are rolled back together answer without their later 201s. So does one, if a copy from the last minute before a crash is written over its files. | None; a test asserts the present answer |
 | Wrong answer | [466](../bugs/466-one-folder-imported-at-once.md), [702](../bugs/702-piped-reports-imported-at-once.md) | Agents that race through the same files each count, with a command for each file, a long or late pipe, or an import of over an hour (old promise K25). | [466](../../test/open/466-racing-imports-each-count.py) |
 | Wrong answer | [332](../bugs/332-backdated-copy.md), [331](../bugs/331-copy-with-an-equal-time.md) | A copy of another agent's run counts as a second witness if it is backdated, or has the same time across a split, and the author has another run (old promise C14). | [332](../../test/open/332-a-backdated-copy-counts.py) |
@@ -105,29 +105,28 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | None |
 | Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | None |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | None |
-| Page | 4241 ([409](../bugs/409-open-pager-pages-with-no-rise.md)) | A pager pages an open bug a second time, under a new number, after a resolve that closed nothing. | [4241](../../test/open/4241-a-resolve-that-closed-nothing-pages-again.py) |
-| Page | 4242 | A joined pager that is moved never pages a regression, if the resolve is dated by its fix and is on a finding that was linked meanwhile. | [4242](../../test/open/4242-a-moved-joined-pager-misses-a-regression.py) |
-| Page | 4244 | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
-| Page | 4246 | A pager that is away for a void and a clean restart of its node misses rises and falls, though every claim is held. | [4246](../../test/open/4246-a-void-and-a-restart-hide-a-rise-and-fall.py) |
+| Page | [4241](../bugs/4241-a-resolve-that-closed-nothing-pages-again.md) ([409](../bugs/409-open-pager-pages-with-no-rise.md)) | A pager pages an open bug a second time, under a new number, after a resolve that closed nothing. | [4241](../../test/open/4241-a-resolve-that-closed-nothing-pages-again.py) |
+| Page | [4242](../bugs/4242-a-moved-joined-pager-misses-a-regression.md) | A joined pager that is moved never pages a regression, if the resolve is dated by its fix and is on a finding that was linked meanwhile. | [4242](../../test/open/4242-a-moved-joined-pager-misses-a-regression.py) |
+| Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
+| Page | [4246](../bugs/4246-a-void-and-a-restart-hide-a-rise-and-fall.md) | A pager that is away for a void and a clean restart of its node misses rises and falls, though every claim is held. | [4246](../../test/open/4246-a-void-and-a-restart-hide-a-rise-and-fall.py) |
 | Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | None |
 | Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
-| Hang or refusal | 3156 | Once a node serves its API over TLS, as the manual tells, `wait_ready` loops for ever in silence, and with it `upgrade_nodes`. | [3156](../../test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py) |
-| Hang or refusal | 3407 | After a node of the previous release is rekeyed, `upgrade finalize` passes without it, and the node can no longer start. | [3407](../../test/open/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.py) |
-| Hang or refusal | 3459 | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab, and nothing has said so. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
-| Hang or refusal | 3506 | Running the same `retain` again starts the grace anew, so a lab whose set-up script runs more often than the grace never drops. | [3506](../../test/open/3506-signing-the-same-policy-again-stops-expiry.py) |
+| Hang or refusal | [3156](../bugs/3156-wait-ready-never-returns-for-a-node-with-tls.md) | Once a node serves its API over TLS, as the manual tells, `wait_ready` loops for ever in silence, and with it `upgrade_nodes`. | [3156](../../test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py) |
+| Hang or refusal | [3407](../bugs/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.md) | After a node of the previous release is rekeyed, `upgrade finalize` passes without it, and the node can no longer start. | [3407](../../test/open/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.py) |
+| Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab, and nothing has said so. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
+| Hang or refusal | [3506](../bugs/3506-signing-the-same-policy-again-stops-expiry.md) | Running the same `retain` again starts the grace anew, so a lab whose set-up script runs more often than the grace never drops. | [3506](../../test/open/3506-signing-the-same-policy-again-stops-expiry.py) |
 | Hang or refusal | [3552](../bugs/3552-a-watch-that-is-told-to-wait-floods-its-proxy.md) | `echomem watch` asks again thousands of times a second if it is told to wait for 3 s or more. | [3552](../../test/open/3552-a-watch-that-is-told-to-wait-floods-its-proxy.py) |
 | Hang or refusal | [3566](../bugs/3566-a-frozen-node-holds-a-call-for-minutes.md) | A call to a frozen node takes 90 s in Python, and 2 to 4 minutes in a command, where the manual gives 60 s and 15 s of retries. | [3566](../../test/open/long/3566-a-frozen-node-holds-a-call-for-minutes.py) |
 | Hang or refusal | [3567](../bugs/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.md) | MCP's `report` gives no answer for as long as its node cannot judge a publish, where `observe` says to try again after 15 s. | [3567](../../test/open/long/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.py) |
 | Hang or refusal | [3568](../bugs/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.md) | On an ephemeral node, a hiccup of the permanent ones makes `import` end with 1, as for bad input, and MCP say that nothing was published. | [3568](../../test/open/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.py) |
 | Hang or refusal | [3569](../bugs/3569-new-clients-cannot-publish-where-only-v1-is-routed.md) | Upgraded commands cannot publish through a proxy that routes only /v1 and gives 503 for the rest. The changelog does not say so. | [3569](../../test/open/3569-new-clients-cannot-publish-where-only-v1-is-routed.py) |
-| Hang or refusal | 4015 (K28) | A node whose disk its peers' claims have filled stays unwritable, and out of the lab, after nine tenths of its claims have expired. | [4015](../../test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py) |
+| Hang or refusal | [4015](../bugs/4015-a-full-node-stays-full-after-nine-tenths-have-expired.md) (K28) | A node whose disk its peers' claims have filled stays unwritable, and out of the lab, after nine tenths of its claims have expired. | [4015](../../test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py) |
 | Hang or refusal | [4063](../bugs/4063-backups-across-two-releases.md) | With nothing lost, a backup of a node of de97a1f fails after each drop. | None |
-| Hang or refusal | 4156 | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
-| Hang or refusal | 4211 | Upgrading a lab that was once made again and restored shuts out every ephemeral bundle from before that, for good. | [4211](../../test/open/long/4211-an-upgrade-strands-the-bundles-of-a-restored-lab.py) |
-| Hang or refusal | 4216 | A lab of one node whose `manifest` is damaged refuses every read for good, though its log is whole and the other manifest is sound. | [4216](../../test/open/4216-a-lone-node-with-a-bad-manifest-answers-nothing.py) |
-| Hang or refusal | 4218 | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
+| Hang or refusal | [4156](../bugs/4156-after-an-upgrade-every-backup-fails.md) | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
+| Hang or refusal | [4216](../bugs/4216-a-lone-node-with-a-bad-manifest-answers-nothing.md) | A lab of one node whose `manifest` is damaged refuses every read for good, though its log is whole and the other manifest is sound. | [4216](../../test/open/4216-a-lone-node-with-a-bad-manifest-answers-nothing.py) |
+| Hang or refusal | [4218](../bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md) | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
 | Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
 | Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | None; a test asserts the present answer |
 | Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | None; a test asserts the present answer |

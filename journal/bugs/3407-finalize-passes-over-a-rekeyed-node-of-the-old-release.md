@@ -1,0 +1,18 @@
+# 3407. Finalize passes over a rekeyed node of the old release
+
+Found by a model that tested from outside. After a node of the previous release is rekeyed, `upgrade finalize` passes without it, and the node can no
+longer start.
+
+**Steps:** two of three nodes are upgraded, and `finalize` is refused for the third. That one is stopped, and enrolled again with `--replace`. Before
+it has run again, `finalize` is tried once more.
+
+**Right:** it is still refused.
+
+**Promise:** "`finalize` is refused while any node on the roster, even one that is down, last ran an older release." (docs/operations.md)
+
+**Cause:** `newBundles` in internal/cluster/bundle.go signs the new key's address with the release and level of the command, and not with those that
+the node last announced.
+
+**Not fixed yet.** Left to try: go by the release that the node's name last ran, whatever its key.
+
+Its case is `test/open/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.py`.

@@ -1,0 +1,18 @@
+# 4157. A node that was cut off for a restore pages its history
+
+Found by a model that tested from outside. As 3252, but the pager's node is cut off during the restore. It catches up after the heal, and its pager
+pages every resolved bug.
+
+**Steps:** three nodes. Bugs are paged, resolved, exported and dropped. Cut off the pager's node. Restore through another, which exits 0. Heal 35 s
+later.
+
+**Right:** no page, as when the heal comes after 10 s.
+
+**Promise:** a restore "holds back every node's reads and streams" (docs/operations.md); cutting off a node never costs a right answer.
+
+**Cause:** a watch leaps only over what came while its node held a hold (holds.Restored). Word of a hold is told for 30 s after its end, so a later
+node follows the claims one by one.
+
+**Not fixed yet.** Left to try: send a finding's resolves before its witnesses.
+
+Its case is `test/open/long/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.py`.

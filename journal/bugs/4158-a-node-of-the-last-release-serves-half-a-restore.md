@@ -1,0 +1,18 @@
+# 4158. A node of the last release serves half a restore
+
+Found by a model that tested from outside. As 3252, in a rolling upgrade: a node of de97a1f ignores the hold and pages resolved bugs, and the new
+restore exits 0 with no word of it.
+
+**Steps:** three nodes of de97a1f, of which two are upgraded. The pager is on the third. Bugs are paged, resolved, exported and dropped. Restore
+through an upgraded node.
+
+**Right:** no page, or the restore refuses.
+
+**Promise:** a restore "holds back every node's reads and streams"; "Old and new nodes work together" (docs/operations.md).
+
+**Cause:** Mesh.SetHold gives up after 3 s if a node has not heard, and the reply says only whether this node is held. Nothing checks the peers'
+releases.
+
+**Not fixed yet.** Left to try: refuse to restore while a node runs the last release.
+
+Its case is `test/open/4158-a-node-of-the-last-release-serves-half-a-restore.py`.

@@ -1,0 +1,16 @@
+# 4160. A killed restore pages resolved bugs after 30 s
+
+Found by a model that tested from outside. As 3252, 30 s later: once a restore is killed, the lab serves its half as the present state at full
+coverage, with no warning, and resolved bugs page.
+
+**Steps:** three nodes. Bugs are paged, resolved, exported and dropped. Kill a restore between two pieces. Run it again 35 s later.
+
+**Right:** no page.
+
+**Promise:** "Nothing is told of it until it is whole" (3252). The manual now admits this case.
+
+**Cause:** the hold lapses, and the restore sends a finding's witnesses and its resolve in different requests.
+
+**Not fixed yet.** Left to try: send a finding's resolves before its witnesses.
+
+Its case is `test/open/long/4160-a-killed-restore-pages-resolved-bugs-after-30-s.py`.

@@ -1,0 +1,17 @@
+# 4221. An agent's key makes up for a lost withholding
+
+Found by a model that tested from outside. A node that knows that it has lost a record shows withheld text again once any other record comes, such as
+a new agent's key file.
+
+**Steps:** as 3615. A claim is withheld. One node stops, and loses records/learned. An agent is enrolled for it meanwhile, and the key file is put in
+its folder. It starts cut off, and an agent reads the claim with stale=true.
+
+**Right:** the text is not shown.
+
+**Promise:** `withhold` stops "every node from showing a claim's body and evidence", and cannot be undone.
+
+**Cause:** CheckRecords and Mesh.lacksRecords compare only how many records there are. CONTROL leaves the new agent out.
+
+**Not fixed yet.** Left to try: compare which records are held, and not how many.
+
+Its case is `test/open/4221-an-agents-key-makes-up-for-a-lost-withholding.py`.
