@@ -1,0 +1,94 @@
+package coverage_test
+
+import (
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/mesh/roster"
+)
+
+// refilled is node a of five, which has started with an empty disk and been admitted.
+type refilled struct {
+	*coverage.Table
+	lab    *identitytest.Lab
+	self   claim.EnrolmentID
+	roster *roster.Roster
+	now    time.Duration
+}
+
+func newRefilled(t *testing.T) *refilled {
+	n := &refilled{lab: identitytest.NewLab(t), now: time.Hour}
+	n.self = n.lab.AddNode("a", "a:7401").Enrolment()
+	for _, name := range []string{"b", "c", "d", "e"} {
+		n.lab.AddNode(name, name+":7401")
+	}
+	n.roster = roster.New(n.lab.Registry().View(), n.self)
+	n.Table = coverage.New(n.now, n.roster, false)
+	n.Admit()
+	return n
+}
+
+// syncWith lets all earlier watermarks lapse, and returns the verdict once the node holds the logs of some others.
+func (n *refilled) syncWith(names ...string) *coverage.Verdict {
+	n.now += time.Minute
+	ages := make([]byte, n.roster.Len())
+	for _, name := range names {
+		peer, _ := n.roster.View.Node(name)
+		ages[n.roster.RankOf(peer)] = coverage.Age(n.now, n.now)
+	}
+	n.Merge(n.now, ages, nil, nil, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
+	return n.Judge(n.now)
+}
+
+func (n *refilled) retire(name string) {
+	n.lab.Retire(name)
+	n.now, n.roster = n.now+time.Second, roster.New(n.lab.Registry().View(), n.self)
+	n.Follow(n.now, n.roster)
+}
+
+// The node that has left may have handed its copy to any other.
+func TestARetirementEndsNoDebt(t *testing.T) {
+	n := newRefilled(t)
+	n.syncWith("b", "c", "d")
+	n.retire("e")
+	if v := n.syncWith("b", "c"); v.Connected != 2 || n.Owed() != "d" {
+		t.Errorf("%d are connected, and it awaits %q", v.Connected, n.Owed())
+	}
+	if v := n.syncWith("b", "c", "d"); v.Connected != 4 || n.Owed() != "" {
+		t.Errorf("having met all, %d are connected, and it awaits %q", v.Connected, n.Owed())
+	}
+}
+
+func TestAfterARetirementOnlyASyncWithAllMakesConnectedWhole(t *testing.T) {
+	n := newRefilled(t)
+	n.syncWith("b", "c", "d", "e")
+	n.retire("e")
+	for rank := range n.roster.Len() {
+		n.Cover(rank, n.now)
+	}
+	if v := n.Judge(n.now); v.Connected != 3 || v.Reached != 4 {
+		t.Errorf("on receipts alone: %+v", v)
+	}
+	if v := n.syncWith("b", "c", "d"); v.Connected != 4 {
+		t.Errorf("after a sync: %+v", v)
+	}
+}
+
+func TestAnEarlierReleaseCountsARefilledNodeOnlyIfReadsNeedIt(t *testing.T) {
+	n := newRefilled(t)
+	coveredAt := func(level uint64) bool {
+		b, _ := n.roster.View.Node("b")
+		peer := coverage.New(time.Hour, roster.New(n.roster.View, b.Enrolment), true)
+		peer.Merge(n.now, n.AgesFor(n.now, level), nil, nil, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
+		return peer.Covers(n.roster.Rank, n.now)
+	}
+	if n.syncWith("b", "c", "d"); coveredAt(3) || !coveredAt(4) {
+		t.Errorf("beside a majority, it is covered at level 3: %v, and at 4: %v", coveredAt(3), coveredAt(4))
+	}
+	if n.now += coverage.Lifetime * 3 / 4; !coveredAt(3) {
+		t.Error("it is not covered though the majority is about to lapse")
+	}
+}
