@@ -57,6 +57,7 @@ func TestALabStartsWhileItsFirstNameserverIsDead(t *testing.T) {
 		}
 		l := foundFrom(t, members.String())
 		l.Start(l.All()...)
+		l.Found(0)
 		awaitWhole(l)
 		agentOf(t, l, 0, 0).publish(observation("s"))
 	})

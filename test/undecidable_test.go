@@ -53,7 +53,7 @@ func TestTwoMachinesThatAreRolledBackTogether(t *testing.T) {
 				if wiped {
 					wantRefusalsFor(t, l, 3*time.Second, 0, 1, 2, 3)
 				} else {
-					wantAbsentAt(a, stored[0], "4/5")
+					wantAbsentAt(a, stored[0], "3/5") // one of the two is left out
 				}
 				l.Start(4)
 				awaitWhole(l)

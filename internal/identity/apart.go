@@ -38,7 +38,7 @@ func (v *View) issuedAt(issued uint64) *record {
 // apart reports whether a record that a peer shows, which need not be held, is of another founding than this node's own enrolment.
 func (v *View) apart(own, shown *record) bool {
 	ours := v.foundingOf(own)
-	return ours != v.foundingOf(shown) || ours == 0 && v.foundsAnother(shown)
+	return ours != v.foundingOf(shown) || ours == 0 && !own.Ephemeral && v.foundsAnother(shown) // a slot's bundle never learns of a restore
 }
 
 // foundsAnother reports whether a record is a founder's enrolment from after the last founding in view had ended.

@@ -135,3 +135,13 @@ func TestAnOldBundleDialsANodeThatWasRevokedAndEnrolledAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASlotsBundleStillJoinsALabThatAnEarlierReleaseMadeAgain(t *testing.T) {
+	authority := NewAuthority()
+	lost := makeLab(authority, madeWith{oldInit: true}, "a", "b", "c")
+	slot := must(lost.authority.enrolNode(statement{Name: "slot", Ephemeral: true}))
+	again := makeLab(authority, madeWith{oldInit: true, ahead: time.Minute}, "a", "y", "z")
+	if err := dialBetween(t, lost.as(slot), again.as(again.keys[0], append(lost.records, slot.Record())...)); err != nil {
+		t.Error(err)
+	}
+}
