@@ -1,4 +1,4 @@
-# 1945. A refilled node is counted as connected without all that it had acknowledged (open)
+# 1945. A refilled node is counted as connected without all that it had acknowledged
 
 Found by the simulation: `TestALostDiskMakesNoMajorityWithNodesThatWereDown`, on seed 21024.
 
@@ -10,3 +10,7 @@ The node cannot tell this history from one in which it published nothing. To kee
 That needs a new flag on each watermark, which we have not built.
 
 We first took the check to be wrong, and excused such a claim while none of its holders was covered. The reference says what the check did, so we put the check back.
+
+## Since then
+
+The flag is built: a refilled node is left out until it has met all. Test: `TestARefilledNodeIsNotCountedUntilItHasMetItsKeeper`. See [the design](../design/counting-only-on-evidence.md).

@@ -57,3 +57,7 @@ To allow for any number of images, all 800 machines would have to return after a
 - Two or more machines that are rolled back together. No node can tell that: see [old-views-that-look-the-same.md](../design/old-views-that-look-the-same.md).
 - A rollback that the kernel does not see as a new mount: `zfs rollback`, a copy from the same run that is written over the existing files, or on a file system other than ext4 and XFS an image that is put back within one boot.
 - An image from an earlier release, which noted no mounting. Doubting those would make every upgrade need one more node.
+
+## Since then
+
+A start on ZFS counts as a reboot. Each epoch has a new manifest file, so a copy that is written over the folder shows unless it is from the minute before a crash. Test: `TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder`. See [the design](../design/counting-only-on-evidence.md).

@@ -41,3 +41,7 @@ We thought of never ending the wait if the founding is days old, which would cov
 ## Closed
 
 We were wrong that no fix is possible: [empty disks now found no lab](../design/founding-a-lab.md), and the operator's machine remembers the first time. The 30 s remain for a founder on an old image.
+
+## Since then
+
+A lab that is made with `--members` or `--authority` never founds itself, and `cluster up` leaves the second kind to its restore. Test: `TestALabOfNamedMembersFoundsNothingEvenWithANewKey`. See [the design](../design/counting-only-on-evidence.md).

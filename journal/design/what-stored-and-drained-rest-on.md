@@ -1,0 +1,30 @@
+# What "stored" and "drained" rest on
+
+Several losses came from a word that rested on a copy which was not there. So we read each place that gives one.
+
+| Word | Where | The fact |
+| --- | --- | --- |
+| A peer's "held" | `keeper.flushGroup` | Its index or pool had the claim, and a flush began after that. It is neither leaving nor mending, and known damage outlasts a restart. |
+| 201 `stored` | `copies.Request.Answered` | This disk's flush, and that word from a permanent node that is apart by host and zone, and has joined if any such has. |
+| 201 in a lab of one | `Copies.Confirm` | This disk's flush. The node has stopped listening for others, and zones are not required. |
+| 201 on an ephemeral node | `Request.credit` | That word from two permanent nodes that are apart, or from the only one. |
+| `pending` with two copies | `pending.Audit` | That word, for as long as its link stays open. |
+| No claim with one copy | `Copies.UnderReplicated` | A peer has flushed the log as far as it went when the doubt arose. Ephemeral nodes' claims count at their keeper. |
+| "A 201 means two zones" | `Admin.RequireZones` | Every permanent node was reached after the record was signed. |
+| A node is in its new zone | `node.enterZone` | A node outside it has the log and pool, or the zone is empty. |
+| Drained | `Mesh.Drain` | Two staying hosts have flushed the log and pool. One that is mending is waited for. |
+| Drained onto one host | `handOverToTheOnlyHost` | That host has also read its pool and whole log since the drain began to ask. |
+
+## What the reading found
+
+- **A drain read no claim.** With two holders each can mend from the other. An only holder now reads back first, which costs one pass over its log. That may come from the page cache (4215).
+- **1341.** A drain left out an old claim whose damaged ancestor might be on an absent node. It now waits until the node has met all the others. No test shows this.
+- **175.** An imported pending block still has one disk. Adopting it at the import would put it in the audit. We have not built that.
+
+These three we only argued, and built nothing for:
+
+- **K3.** The two roots hold each other's copies. With two copies some pair of disks is fatal to every 201, so another choice only moves the pair. It takes a third copy.
+- **1470.** A disk that is carried into the zone of its second copy is there before any program runs. It takes a drain first, or a third zone.
+- **1022.** Without zones a node cannot know a site. A 202 on every small side would not help in an even split, where both sides must go on.
+
+Topic: Spreading claims
