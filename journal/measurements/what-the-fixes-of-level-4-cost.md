@@ -1,0 +1,19 @@
+# What the fixes of level 4 cost
+
+Topic: Measuring speed
+
+`echomem load --nodes 16 --duration 25s`, at 1,333 claims a second with bursts, on an otherwise idle virtual machine with 32 AMD EPYC cores and one disk.
+The two commits ran in turn, three times each. Each figure is the median, and then the range.
+
+| | de97a1f | d068c2e4 |
+| --- | --- | --- |
+| CPU a claim a node, µs | 97 (96-102) | 105 (101-110) |
+| A 201 at the median, ms | 4.1 (3.9-4.4) | 6.1 (5.4-7.7) |
+| Counted on a node at the median, ms | 37 (37-40) | 38 (37-39) |
+| The worst node's p99, ms | 156 (97-164) | 96 (92-137) |
+| Bytes received for a block's byte | 0.644 | 0.643 |
+| Private memory, MiB | 46 | 46 |
+
+A 201 takes half as long again. The manifest's note of what is flushed is now itself flushed before anything is acknowledged, so each side has two flushes in a row.
+Without that, damage to the last second before a power cut passed for a torn write ([301](../bugs/301-a-store-knows-what-it-has-lost.md)). It was not tuned.
+The p99 varies more between runs than between commits. Bytes on disk were not measured; no format of a claim changed.
