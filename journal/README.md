@@ -121,6 +121,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Catching up faster](design/catching-up.md)
 - [Ready, but outside the tree](design/cold-start.md)
 - [What a backlog costs](design/cost-of-a-backlog.md)
+- [Counting a node or a disk only on evidence](design/counting-only-on-evidence.md)
 - [Empty disks found no lab, and a loss is one flag](design/founding-a-lab.md)
 - [A read that first hears from the lab](design/fresh-reads.md)
 - [Giving up on the wrong peer](design/giving-up-on-the-wrong-peer.md)
@@ -175,6 +176,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Two ways to every node](design/two-trees.md)
 - [Waiting for room, before refusing](design/waiting-for-room.md)
 - [The length of a wave](design/wave-length.md)
+- [What "stored" and "drained" rest on](design/what-stored-and-drained-rest-on.md)
 - [When both roots fall silent](design/when-both-roots-fall-silent.md)
 
 ### Structure
@@ -237,6 +239,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ## Measurements
 
 - [An outside test of ephemeral nodes and totals](measurements/an-outside-test-of-fleets-and-totals.md)
+- [The open bugs, and the leads that nobody has tried](measurements/open-bugs.md)
 - [Trying to break backups and the mending of the log](measurements/trying-to-break-backups-and-mending.md)
 
 ### Measuring speed
@@ -255,6 +258,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The writer in a refill](measurements/the-writer-in-a-refill.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
 - [What packing costs](measurements/what-packing-costs.md) (superseded)
+- [What the fixes of level 4 cost](measurements/what-the-fixes-of-level-4-cost.md)
 - [What the mesh costs with short waves, on 100 and 1,000 nodes](measurements/what-the-mesh-costs.md)
 - [What `verify` costs](measurements/what-verify-costs.md)
 
@@ -279,6 +283,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Tests
 
+- [Fuzzing the decoders](measurements/fuzzing-the-decoders.md)
 - [The simulation on fresh seeds](measurements/the-simulation-on-fresh-seeds.md)
 - [The simulation, traced](measurements/the-simulation-traced.md)
 
@@ -292,6 +297,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [3255b. A drop raises methods and pages](bugs/3255b-a-drop-raises-methods-and-pages.md)
 - [3258b. Two fast clocks of five drop young claims in a split](bugs/3258b-two-fast-clocks-of-five-drop-young-claims-in-a-split.md)
+- [3309b. A stray of the last releases drop comes back](bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md)
+- [3352b. A resolve dated by its fix hides that fix](bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md)
 - [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
 - [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
@@ -814,24 +821,30 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1942. The second root could follow the first tree between two waves](bugs/1942-the-second-root-followed-between-two-waves.md)
 - [1943. Several pulls asked for turns at once, to replace one that was starved](bugs/1943-several-pulls-asked-to-replace-one.md)
 - [1944. Some simulated scenarios fail on a few seeds in 100 (open)](bugs/1944-some-scenarios-fail-on-a-few-seeds.md)
-- [1945. A refilled node is counted as connected without all that it had acknowledged (open)](bugs/1945-a-refilled-node-is-counted-without-its-old-claims.md)
+- [1945. A refilled node is counted as connected without all that it had acknowledged](bugs/1945-a-refilled-node-is-counted-without-its-old-claims.md)
 - [1960. Claims that come back move the far horizon](bugs/1960-returned-claims-move-the-far-horizon.md)
 - [1961. A stream that was held back outlived its store](bugs/1961-a-stream-outlives-its-store.md)
 - [2060. A lab in which every node catches up is slow to be ready (open)](bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
+- [3000. One machine pages a regression past `--min-nodes`](bugs/3000-one-machine-pages-a-regression-past-min-nodes.md)
+- [3003. A Go regression in a newer build stays resolved](bugs/3003-a-go-regression-in-a-newer-build-stays-resolved.md)
 - [3004. `import` did not say that a verification had not counted](bugs/3004-import-is-silent-about-a-copy.md)
+- [3005. A crash in a lambda loses its finding when its line moves](bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md)
 - [3006. A wild jump was refused for false causes](bugs/3006-a-wild-jump-is-refused-for-false-causes.md)
 - [3007. MCP took a joined bug's regression for a retry](bugs/3007-mcp-takes-a-joined-regression-for-a-retry.md)
 - [3008. MCP took a joined bug's second resolve for a retry](bugs/3008-mcp-takes-a-second-resolve-for-a-retry.md)
 - [3009. MCP put a bug with two witnesses above a joined one with three](bugs/3009-mcp-sorts-joined-bugs-by-own-count.md)
 - [3010. A piped import attached the previous crash's input](bugs/3010-a-piped-import-attaches-the-previous-input.md)
 - [3011. A joined bug's regression was missing from `next` and `explain`](bugs/3011-joined-regression-is-not-offered.md)
+- [3012. A copy with an older `--built-at` closes a regression](bugs/3012-a-copy-with-an-older-built-at-closes-a-regression.md)
+- [3013. A proof cannot be read before it is sent](bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md)
 - [3014. A lone Rust overflow was called no report](bugs/3014-a-lone-rust-overflow-is-called-no-report.md)
 - [3015. A dry run was not what would be published](bugs/3015-a-dry-run-is-not-what-would-be-published.md)
 - [3016. A Go range body was named by its inliner](bugs/3016-a-go-range-body-is-named-by-its-inliner.md)
 - [3017. A word-wrapped copy of a log counted again](bugs/3017-a-wrapped-log-counts-again.md)
 - [3050. `restore --latest` takes the run that ended last](bugs/3050-latest-takes-the-run-that-ended-last.md)
 - [3051. A repaired backup does not restore](bugs/3051-a-repaired-backup-does-not-restore.md)
+- [3052. Relabelled zones wait for each other](bugs/3052-relabelled-zones-wait-for-each-other.md)
 - [3053. A restore makes a lab require zones that its nodes lack](bugs/3053-a-restore-is-silent-about-zones.md)
 - [3054. Panics under singleflight were one finding](bugs/3054-panics-under-singleflight-are-one-finding.md)
 - [3055. A whole Go log was called cut short](bugs/3055-a-whole-go-log-is-called-cut-short.md)
@@ -841,10 +854,18 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3059. A restore ends a curator in silence](bugs/3059-a-restore-ends-a-curator.md)
 - [3060. A new runner dates its first claim by its image](bugs/3060-a-new-runner-dates-its-first-claim-by-its-image.md)
 - [3061. A new runner's 201 expires within seconds](bugs/3061-a-new-runners-201-expires-within-seconds.md)
+- [3100. A heal between two sites starts its pulls over](bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md)
 - [3101. After a heal one side stays a cut behind](bugs/3101-after-a-heal-one-side-stays-a-cut-behind.md)
+- [3102. The heal after a restart feeds itself](bugs/3102-the-heal-after-a-restart-feeds-itself.md)
 - [3103. A failed open undid a drop](bugs/3103-a-failed-open-undid-a-drop.md)
+- [3150. Under podman a rolled-back disk makes a majority](bugs/3150-under-podman-a-rolled-back-disk-makes-a-majority.md)
+- [3151. On btrfs a rolled-back disk makes a majority](bugs/3151-on-btrfs-a-rolled-back-disk-makes-a-majority.md)
+- [3152. A watch behind a new and an old nginx gets no events](bugs/3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.md)
 - [3153. HEAD of a stream hung the next request](bugs/3153-head-of-a-stream-hangs-the-next-request.md)
+- [3154. A slow import behind a current nginx gets no answer](bugs/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.md)
 - [3155. Signature tables were taken from a stranger whose pid was reused](bugs/3155-tables-from-a-reused-pid.md)
+- [3156. `wait_ready` never returns for a node with TLS](bugs/3156-wait-ready-never-returns-for-a-node-with-tls.md)
+- [3157. With no birth times an old copy makes a majority](bugs/3157-with-no-birth-times-an-old-copy-makes-a-majority.md)
 - [3200. A backup takes lost claims for expired](bugs/3200-a-backup-takes-lost-claims-for-expired.md)
 - [3201. A drop joins an oversized group](bugs/3201-a-drop-joins-an-oversized-group.md)
 - [3202. `next` did not offer a joined bug whose other witness fell with its root](bugs/3202-next-misses-a-fallen-conclusions-group.md)
@@ -857,10 +878,15 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3256. With a node down, a pager never reported a fall](bugs/3256-a-version-cancels-a-fall.md)
 - [3257. A void skips what is dated just before it](bugs/3257-a-void-skips-what-is-dated-just-before-it.md)
 - [3258. Two fast clocks of five misdate a right node in a split](bugs/3258-two-fast-clocks-of-five-misdate-a-right-node-in-a-split.md)
+- [3259. One import gets two dates and a race counts twice](bugs/3259-one-import-gets-two-dates-and-a-race-counts-twice.md)
+- [3260. A lost disk makes the lab forget a new node](bugs/3260-a-lost-disk-makes-the-lab-forget-a-new-node.md)
 - [3261. A fast node misdates claims as it restarts](bugs/3261-a-fast-node-misdates-claims-as-it-restarts.md)
+- [3262. A publish says pending at full coverage](bugs/3262-a-publish-says-pending-at-full-coverage.md)
 - [3263. After a power cut, `/v1/standing` gave an estimate as a fact](bugs/3263-standing-after-a-power-cut.md)
 - [3264. With a node down, a pager never reported the fall of a large joined bug that parted](bugs/3264-a-parted-bugs-fall-waits.md)
+- [3265. A resolve from a fast clock hides a regression](bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md)
 - [3266. A lone host that stays fast drops young claims](bugs/3266-a-lone-host-that-stays-fast-drops-young-claims.md)
+- [3267. Clocks that step back hide a regression](bugs/3267-K11-clocks-that-step-back-hide-a-regression.md)
 - [3268. A slow node that restarts in a split loses its claim](bugs/3268-a-slow-node-that-restarts-in-a-split-loses-its-claim.md)
 - [3300. A bad sector in the newest file of the log kept a node down](bugs/3300-a-bad-sector-in-the-newest-log-file.md)
 - [3301. A bad sector in the pool kept a node down](bugs/3301-a-bad-sector-in-the-pool.md)
@@ -873,25 +899,52 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3308. A bad sector among expired claims stopped all reclaiming](bugs/3308-a-bad-sector-stopped-reclaiming.md)
 - [3309. After damage, a later rebuild undid a drop](bugs/3309-a-rebuild-after-damage-undid-a-drop.md)
 - [3310. A bad last sector of an index column left a node unwritable](bugs/3310-a-bad-last-sector-of-a-column.md)
+- [3350. One job counts twice through conclusions](bugs/3350-one-job-counts-twice-through-conclusions.md)
+- [3351. A conclusion outlives its retracted parent](bugs/3351-a-conclusion-outlives-its-retracted-parent.md)
+- [3352. `--built-at` hides a fix that did not work](bugs/3352-built-at-hides-a-fix-that-did-not-work.md)
+- [3353. A conclusion from an old log reopens a fixed bug](bugs/3353-a-conclusion-from-an-old-log-reopens-a-fixed-bug.md)
 - [3354. `--from now` skipped a bug that a withdrawal had raised during a refill](bugs/3354-from-now-skips-what-a-withdrawal-raised.md)
 - [3355. After a refill, `/v1/standing` gave numbers that never held](bugs/3355-standing-after-a-refill.md)
+- [3356. A moved agent's claims are listed child first](bugs/3356-a-moved-agents-claims-are-listed-child-first.md)
+- [3357. A drop gives a copier evidence of its own](bugs/3357-a-drop-gives-a-copier-evidence-of-its-own.md)
+- [3358. Search misses a Turkish or Greek verdict](bugs/3358-search-misses-a-turkish-or-greek-verdict.md)
+- [3359. A run's own reporter is called its copier](bugs/3359-a-runs-own-reporter-is-called-its-copier.md)
+- [3360. A stuck verifier keeps its finding past every patience](bugs/3360-a-stuck-verifier-keeps-its-finding-past-every-patience.md)
 - [3361. A rebuild without an enrolment raised a version](bugs/3361-rebuild-raises-a-version.md)
 - [3362. A watch was left with a position from before a record](bugs/3362-position-from-before-a-record.md)
 - [3363. A joined list left out a bug that was linked between two pages](bugs/3363-joined-list-skips-a-bug-that-is-linked.md)
 - [3364. A joined or ranked list went wrong across a total's drop](bugs/3364-joined-list-across-a-totals-drop.md)
 - [3365. A moved pager missed a regression](bugs/3365-regression-after-an-unseen-resolve.md)
+- [3400. A rekey ends the wait for a restore](bugs/3400-a-rekey-ends-the-wait-for-a-restore.md)
+- [3401. An upgrade ends the wait for a restore](bugs/3401-an-upgrade-ends-the-wait-for-a-restore.md)
 - [3402. A restore skips a damaged claim as held](bugs/3402-a-restore-skips-a-damaged-claim.md)
 - [3403. A backup passes a loss while any node is down](bugs/3403-a-backup-passes-a-loss-while-a-node-is-down.md)
+- [3404. A replaced founder founds the lab](bugs/3404-a-replaced-founder-founds-the-lab.md)
+- [3405. A lab with no log files answers as whole](bugs/3405-a-lab-with-no-log-files-answers-as-whole.md)
 - [3406. A restore passes though its node was emptied midway](bugs/3406-a-restore-into-a-node-that-is-emptied.md)
+- [3407. Finalize passes over a rekeyed node of the old release](bugs/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.md)
 - [3408. A backup passes though its node was emptied meanwhile](bugs/3408-a-backup-of-a-node-that-is-emptied.md)
 - [3409. `covers` passes an export with a damaged claim](bugs/3409-covers-passes-a-damaged-export.md)
 - [3410. A policy that was taken back excuses a loss](bugs/3410-a-policy-taken-back-excuses-a-loss.md)
+- [3450. After a retirement a full answer lacks claims](bugs/3450-after-a-retirement-a-full-answer-lacks-claims.md)
+- [3451. A refilled node is counted without its retraction](bugs/3451-a-refilled-node-is-counted-without-its-retraction.md)
+- [3452. An ephemeral node ends the wait for a restore](bugs/3452-an-ephemeral-node-ends-the-wait-for-a-restore.md)
+- [3453. A new ephemeral machine serves a revoked agent](bugs/3453-a-new-ephemeral-machine-serves-a-revoked-agent.md)
+- [3454. An unnoticed copy hides claims at full connected](bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md)
+- [3455. After a restart a damaged node takes a drain](bugs/3455-after-a-restart-a-damaged-node-takes-a-drain.md)
+- [3456. A new node that one peer knew is forgotten](bugs/3456-a-new-node-that-one-peer-knew-is-forgotten.md)
+- [3457. Sides that retired each other never meet](bugs/3457-sides-that-retired-each-other-never-meet.md)
+- [3458. A cut-off site gives 201 though zones are required](bugs/3458-a-cut-off-site-gives-201-though-zones-are-required.md)
+- [3459. A change of permanent machines strands every ephemeral bundle](bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md)
+- [3460. The only holder reports no lone copy](bugs/3460-the-only-holder-reports-no-lone-copy.md)
+- [3461. A drain takes a mending node for a drained one](bugs/3461-a-drain-takes-a-mending-node-for-a-drained-one.md)
 - [3500. A looser policy forgets what has expired](bugs/3500-a-looser-policy-forgets-what-has-expired.md)
 - [3501. A total drops confirmed findings with room to spare](bugs/3501-a-total-drops-confirmed-findings-with-room-to-spare.md)
 - [3502. An outage reopens a fixed bug whose resolve expired](bugs/3502-an-outage-reopens-a-fixed-bug-whose-resolve-expired.md)
 - [3503. Under a total withdrawing a second resolve reopens a bug](bugs/3503-under-a-total-withdrawing-a-second-resolve-reopens-a-bug.md)
 - [3504. A pending claim's last copy is shed though its joined bug stays](bugs/3504-a-pending-claims-last-copy-is-shed-though-its-joined-bug-stays.md)
 - [3505. After a drop, a pager on a refilled node missed a fall](bugs/3505-pager-on-a-refilled-node-misses-a-fall.md)
+- [3506. Signing the same policy again stops expiry](bugs/3506-signing-the-same-policy-again-stops-expiry.md)
 - [3507. A boot with fast clocks drops young claims](bugs/3507-a-boot-with-fast-clocks-drops-young-claims.md)
 - [3508. A slow clock at boot dates 201s that expire at once](bugs/3508-a-slow-clock-at-boot-dates-201s-that-expire-at-once.md)
 - [3509. After a restart a full disk stops expiry](bugs/3509-after-a-restart-a-full-disk-stops-expiry.md)
@@ -903,18 +956,29 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3523. Half a lab takes a claim on an expired parent](bugs/3523-half-a-lab-takes-a-claim-on-an-expired-parent.md)
 - [3524. A holder that slept says pending for good](bugs/3524-a-holder-that-slept-says-pending-for-good.md)
 - [3525. An absent node's pending claim loses its parent](bugs/3525-an-absent-nodes-pending-claim-loses-its-parent.md)
+- [3526. A large voided import counts again](bugs/3526-479-a-large-voided-import-counts-again.md)
 - [3527. A restored lab drops what the lost one kept](bugs/3527-a-restored-lab-drops-what-the-lost-one-kept.md)
 - [3528. A drop in the middle of a restore strands the rest](bugs/3528-a-drop-in-the-middle-of-a-restore-strands-the-rest.md)
 - [3550. A list of claims had a child and not its parent](bugs/3550-list-has-a-child-without-its-parent.md)
+- [3551. MCP's report makes a new claim at each retry](bugs/3551-mcps-report-makes-a-new-claim-at-each-retry.md)
+- [3552. A watch that is told to wait floods its proxy](bugs/3552-a-watch-that-is-told-to-wait-floods-its-proxy.md)
 - [3553. Python could not publish where a proxy answers `/healthz`](bugs/3553-python-cannot-publish-past-a-204.md)
 - [3554. A slow reply backdates claims](bugs/3554-a-slow-reply-backdates-claims.md)
+- [3555. Importing again brings back a retracted resolve](bugs/3555-importing-again-brings-back-a-retracted-resolve.md)
+- [3556. Importing a correction again undoes its retraction](bugs/3556-importing-a-correction-again-undoes-its-retraction.md)
 - [3557. A pause in an upload was refused as a bad request](bugs/3557-a-pause-in-an-upload-is-a-bad-request.md)
 - [3558. A follower put a claim on a line that was cut short](bugs/3558-follower-appends-to-a-cut-line.md)
 - [3559. Python called a group's members complete in a split](bugs/3559-python-calls-a-split-groups-members-complete.md)
 - [3560. The Go client altered a method or a link](bugs/3560-the-go-client-alters-a-method.md)
+- [3562. MCP's fetch skips files after a retraction](bugs/3562-mcps-fetch-skips-files-after-a-retraction.md)
 - [3563. Behind nginx, a node's crash ended an import](bugs/3563-behind-nginx-a-crash-ends-an-import.md)
 - [3564. A follower stopped once the last claim that it had printed expired](bugs/3564-follower-stops-when-its-last-claim-expires.md)
 - [3565. `--from now` lost a page if its node did not answer at the start](bugs/3565-from-now-starts-late.md)
+- [3566. A frozen node holds a call for minutes](bugs/3566-a-frozen-node-holds-a-call-for-minutes.md)
+- [3567. MCP's report never answers on a node that is cut off](bugs/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.md)
+- [3568. An import on a runner calls a hiccup bad input](bugs/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.md)
+- [3569. New clients cannot publish where only `/v1` is routed](bugs/3569-new-clients-cannot-publish-where-only-v1-is-routed.md)
+- [3570. A local claim sent again with its `at` is a second](bugs/3570-a-local-claim-sent-again-with-its-at-is-a-second.md)
 - [3571. A rebuild ended a follower that was on its first list](bugs/3571-rebuild-ends-a-followers-first-list.md)
 - [3600. A read-only token drained a node](bugs/3600-a-read-only-token-drains-a-node.md)
 - [3601. A token in `method` was published](bugs/3601-a-token-in-method-is-published.md)
@@ -931,12 +995,23 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3612. One agent's restores take a gigabyte](bugs/3612-one-agents-restores-take-a-gigabyte.md)
 - [3613. An agent fills the disk with dictionaries](bugs/3613-an-agent-fills-the-disk-with-dictionaries.md)
 - [3614. A backup's file of a wrong size crashes a restore](bugs/3614-a-file-of-a-wrong-size-crashes-a-restore.md)
+- [3615. A node that lost records shows withheld text](bugs/3615-a-node-that-lost-records-shows-withheld-text.md)
 - [3620. Any agent ended the wait for a restore](bugs/3620-any-agent-ends-the-wait-for-a-restore.md)
 - [3621. MCP attached any file by default](bugs/3621-mcp-attaches-any-file-by-default.md)
 - [3622. An import published passwords in command lines](bugs/3622-passwords-in-command-lines.md)
+- [3623. A rehearsal replaces the live nodes](bugs/3623-a-rehearsal-replaces-the-live-nodes.md)
+- [3650. The page says that a joined regression was not seen](bugs/3650-the-page-says-that-a-joined-regression-was-not-seen.md)
+- [3651. The page calls a copy an independent origin](bugs/3651-the-page-calls-a-copy-an-independent-origin.md)
+- [3652. A joined row has the messages of one member](bugs/3652-a-joined-row-has-the-messages-of-one-member.md)
+- [3653. The page gives a withdrawn message a count](bugs/3653-the-page-gives-a-withdrawn-message-a-count.md)
+- [3654. Explain counts a method that it does not list](bugs/3654-explain-counts-a-method-that-it-does-not-list.md)
+- [3655. A search leaves out near matches](bugs/3655-a-search-leaves-out-near-matches.md)
+- [3700. An old copy ends the wait for a restore](bugs/3700-an-old-copy-ends-the-wait-for-a-restore.md)
+- [3702. A mixed lab counts a refilled node](bugs/3702-a-mixed-lab-counts-a-refilled-node.md)
 - [3725. A slow node's claim expires once that node has left](bugs/3725-a-slow-nodes-claim-expires-once-that-node-has-left.md)
 - [3729. A harmless refill kept two snapshots for good](bugs/3729-a-refill-keeps-snapshots-for-good.md)
 - [3730. A backup takes a rolled-back disk's claims for expired](bugs/3730-a-backup-of-a-rolled-back-disk.md)
+- [3743. A conclusion stands on a parent that has fallen](bugs/3743-a-conclusion-stands-on-a-parent-that-has-fallen.md)
 - [3761. The replay of a thinned finding made up a fall](bugs/3761-replay-makes-up-a-fall.md)
 - [3762. A pager lost its place once the claim there had expired](bugs/3762-pagers-place-expires.md)
 - [3768. A watch put a page on a line that was cut short](bugs/3768-watch-appends-to-a-cut-line.md)
@@ -958,9 +1033,20 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4012. Two slow clocks of five lose a majority's 201s](bugs/4012-two-slow-clocks-of-five-lose-a-majoritys-201s.md)
 - [4013. A total's dry run hides the findings that go](bugs/4013-a-totals-dry-run-hides-the-findings-that-go.md)
 - [4014. With half a lab down expiry stops in silence](bugs/4014-with-half-a-lab-down-expiry-stops-in-silence.md)
+- [4015. A full node stays full after nine tenths have expired](bugs/4015-a-full-node-stays-full-after-nine-tenths-have-expired.md)
+- [4030. A rolled-back image is counted without its retraction](bugs/4030-a-rolled-back-image-is-counted-without-its-retraction.md)
+- [4031. A retirement ends the debt of a refilled node](bugs/4031-a-retirement-ends-the-debt-of-a-refilled-node.md)
+- [4032. A rekey or a move is taken for a refill](bugs/4032-a-rekey-or-a-move-is-taken-for-a-refill.md)
+- [4033. A refill on a fast clock refuses retractions](bugs/4033-a-refill-on-a-fast-clock-refuses-retractions.md)
+- [4034. An old bundle refuses re-enrolled nodes](bugs/4034-an-old-bundle-refuses-re-enrolled-nodes.md)
+- [4035. After a rekey standing applies a later revocation](bugs/4035-after-a-rekey-standing-applies-a-later-revocation.md)
 - [4036. Dead machines' clocks outvote the running ones](bugs/4036-dead-machines-clocks-outvote-the-running-ones.md)
+- [4037. After an image a retry undoes its retraction](bugs/4037-after-an-image-a-retry-undoes-its-retraction.md)
+- [4038. An unknown new node is a second copy](bugs/4038-an-unknown-new-node-is-a-second-copy.md)
+- [4039. One zone makes a new node known](bugs/4039-one-zone-makes-a-new-node-known.md)
 - [4060. A node that was away, or a majority that never had the claims, excuses their loss](bugs/4060-other-nodes-excuse-a-loss.md)
 - [4063. Backups and restores across two releases gave advice that could not work](bugs/4063-backups-across-two-releases.md)
+- [4066. An upgrade splits a lab that was made again](bugs/4066-an-upgrade-splits-a-lab-that-was-made-again.md)
 - [4067. Runs that overlap pile up](bugs/4067-overlapping-runs-pile-up.md)
 - [4068. One stale run makes a false loss](bugs/4068-a-stale-run-makes-a-false-loss.md)
 - [4069. A forget believes a slow clock over the lab's](bugs/4069-a-forget-believes-a-slow-clock.md)
@@ -986,13 +1072,54 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4151. A watch misses what agents do during a restore](bugs/4151-a-watch-misses-live-news-in-a-restore.md)
 - [4152. A broken pipe, or another restore, ends a hold too soon](bugs/4152-a-hold-ends-too-soon.md)
 - [4153. Half of a restore is still served after some faults](bugs/4153-what-a-hold-does-not-cover.md)
+- [4154. A split during a restore pages resolved bugs](bugs/4154-a-split-during-a-restore-pages-resolved-bugs.md)
 - [4155. A second folder's runs fail with nothing lost](bugs/4155-a-second-folder-fails-for-good.md)
+- [4156. After an upgrade every backup fails](bugs/4156-after-an-upgrade-every-backup-fails.md)
+- [4157. A node that was cut off for a restore pages its history](bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md)
+- [4158. A node of the last release serves half a restore](bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md)
 - [4159. A stalled restore stops all reads with no alert](bugs/4159-a-hold-shows-in-no-alert.md)
+- [4160. A killed restore pages resolved bugs after 30 s](bugs/4160-a-killed-restore-pages-resolved-bugs-after-30-s.md)
+- [4163. A torn snapshot of an old node still reopens a bug](bugs/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.md)
+- [4180. An oversized group's links outlast any total](bugs/4180-an-oversized-groups-links-outlast-any-total.md)
+- [4181. A correction through a cut-off node passes for tighter](bugs/4181-a-correction-through-a-cut-off-node-passes-for-tighter.md)
+- [4182. A correction with --now skips the check for a majority](bugs/4182-a-correction-with-now-skips-the-check-for-a-majority.md)
+- [4183. A replaced host with a slow clock loses its 201s](bugs/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.md)
+- [4184. An old --now vouches for a later slow clock](bugs/4184-an-old-now-vouches-for-a-later-slow-clock.md)
+- [4185. A restart makes nodes differ on whether a step has stood](bugs/4185-a-restart-makes-nodes-differ-on-whether-a-step-has-stood.md)
+- [4186. A restart between a total's rounds leaves a disk full](bugs/4186-a-restart-between-a-totals-rounds-leaves-a-disk-full.md)
+- [4187. With no grace --now frees nothing](bugs/4187-with-no-grace-now-frees-nothing.md)
+- [4188. Backups and restarts stop expiry](bugs/4188-backups-and-restarts-stop-expiry.md)
+- [4189. One restart lets dead clocks vote again](bugs/4189-one-restart-lets-dead-clocks-vote-again.md)
+- [4190. Under a total a returning node reopens a fixed bug](bugs/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md)
+- [4191. A void of three resolves reopens a fixed bug](bugs/4191-a-void-of-three-resolves-reopens-a-fixed-bug.md)
+- [4192. An upgrade before the first cut stops expiry](bugs/4192-an-upgrade-before-the-first-cut-stops-expiry.md)
+- [4193. Restarts keep a right clock refused](bugs/4193-restarts-keep-a-right-clock-refused.md)
+- [4194. A slow peer makes a node forget what expired](bugs/4194-a-slow-peer-makes-a-node-forget-what-expired.md)
+- [4210. A retired survivor of a lost lab never hands over](bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md)
+- [4211. An upgrade strands the bundles of a restored lab](bugs/4211-an-upgrade-strands-the-bundles-of-a-restored-lab.md)
+- [4212. An old data folder in a fresh bundle is trusted](bugs/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.md)
+- [4213. An ephemeral node's 201 rests on an unknown node](bugs/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.md)
+- [4214. A rekey ends the doubt of a rebooted disk](bugs/4214-a-rekey-ends-the-doubt-of-a-rebooted-disk.md)
+- [4215. A drain's read-back reads only the page cache](bugs/4215-a-drains-read-back-reads-only-the-page-cache.md)
+- [4216. A lone node with a bad manifest answers nothing](bugs/4216-a-lone-node-with-a-bad-manifest-answers-nothing.md)
+- [4217. An old node launders a rolled back node's debt](bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md)
+- [4218. With one of two dead new machines give no 201](bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md)
+- [4219. An old image ends the wait for a restore](bugs/4219-an-old-image-ends-the-wait-for-a-restore.md)
+- [4220. Beside old empty nodes an old copy ends the wait](bugs/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.md)
+- [4221. An agent's key makes up for a lost withholding](bugs/4221-an-agents-key-makes-up-for-a-lost-withholding.md)
 - [4240. A watch passed over an expired finding in silence](bugs/4240-a-watch-passed-an-expired-finding-in-silence.md)
+- [4241. A resolve that closed nothing pages again](bugs/4241-a-resolve-that-closed-nothing-pages-again.md)
+- [4242. A moved joined pager misses a regression](bugs/4242-a-moved-joined-pager-misses-a-regression.md)
+- [4243. A joined list by prefix gives a bug twice](bugs/4243-a-joined-list-by-prefix-gives-a-bug-twice.md)
+- [4244. Going back changes a repeated reports key](bugs/4244-going-back-changes-a-repeated-reports-key.md)
+- [4245. A copy of a renamed Go panic counts anew](bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md)
+- [4246. A void and a restart hide a rise and fall](bugs/4246-a-void-and-a-restart-hide-a-rise-and-fall.md)
 - [4300. A clock that stood still dates claims that expire early](bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md)
 - [4301. Unlived claims fill a restored lab's total](bugs/4301-unlived-claims-fill-a-restored-labs-total.md)
+- [4302. A test outgrew its wait for a cut](bugs/4302-a-test-outgrew-its-wait-for-a-cut.md)
 - [4320. A snapshot could take its records from another node](bugs/4320-records-from-another-opening.md)
 - [4321. A fast clock forgets the whole history](bugs/4321-a-fast-clock-forgets-everything.md)
+- [4340. A drain rests on damage that nobody has read](bugs/4340-a-drain-rests-on-damage-that-nobody-has-read.md)
 - [4360. A search for left-out records undid a drop](bugs/4360-a-search-for-left-out-records-undid-a-drop.md)
 - [4361. A reclaim threw away a damaged frame](bugs/4361-a-reclaim-threw-away-a-damaged-frame.md)
 - [4362. A start wrote over the first claims of a damaged last frame](bugs/4362-a-start-wrote-over-a-cut-frame.md)
