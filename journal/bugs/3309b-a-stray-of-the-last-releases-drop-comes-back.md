@@ -1,4 +1,4 @@
-# 3309b. A stray of the last releases drop comes back
+# 3309b. A stray of the last release's drop comes back
 
 Found by a model that tested from outside. A second record that the last release left of a claim, which it then dropped, still comes back at a
 rebuild.

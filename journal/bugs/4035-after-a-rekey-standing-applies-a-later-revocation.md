@@ -1,4 +1,4 @@
-# 4035. After a rekey standing applies a later revocation
+# 4035. After a rekey, `/v1/standing` applies a later revocation
 
 Found by a model that tested from outside. After a rekey, /v1/standing applies a revocation that came later than `as_of`, and forgets a void that came
 before.
@@ -8,7 +8,7 @@ node is rekeyed by the guide, and keeps `data/`. Ask it which findings stood at 
 
 **Right:** the second alone, as it said before the rekey.
 
-**Promise:** "the findings that stood at a threshold on this node at a past time". with `data/` kept a rekey loses nothing.
+**Promise:** "the findings that stood at a threshold on this node at a past time". With `data/` kept a rekey loses nothing.
 
 **Cause:** arrivals.Point keeps only how many withdrawals were applied, with no stamp, and View.earlierAt takes the first so many. The new bundle's
 records/bundled is read before records/learned, and has them in another order. For the same reason a watch that resumes from between the two gets 410

@@ -1,4 +1,4 @@
-# 4244. Going back changes a repeated reports key
+# 4244. Going back changes a repeated report's key
 
 Found by a model that tested from outside. A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so
 the receiver pages twice.
