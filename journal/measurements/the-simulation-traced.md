@@ -22,6 +22,8 @@ Scenarios that failed on every seed, because the rules of expiry were being chan
 | About d5fbd333 | The 60 dearest but `AThousandNodes`, on 4001 and 4002 | `AWithholdingUplinkIsBypassed` | 4002 |
 | f9afb163, with the keeper's fix | The same, on 4003 to 4008 | | None |
 | 61b1b042 | The cheapest on 5001 to 5030, and the 105 on 5001 to 5013 | | None |
+| af209f09 | All, on 1 to 4 | | None |
+| f8ca8c0b | Each rule switched off, on 1 | | None was missed |
 
 ## Rules that are caught by luck
 
