@@ -24,6 +24,9 @@ Scenarios that failed on every seed, because the rules of expiry were being chan
 | 61b1b042 | The cheapest on 5001 to 5030, and the 105 on 5001 to 5013 | | None |
 | af209f09 | All, on 1 to 4 | | None |
 | f8ca8c0b | Each rule switched off, on 1 | | None was missed |
+| d7578dbe | All, on 1 to 4 | | None |
+
+`ABacklogBehindASlowLinkStopsNoWatermarks` does not replay exactly: one build and seed agreed after 0, 0.8 and 1.7 s, of 20 allowed. It has not failed. We guess that random keys change the sizes of its frames.
 
 ## Rules that are caught by luck
 
