@@ -33,7 +33,7 @@ The four targets of backups and exports ran apart, for eight or nine minutes eac
 | internal/store | `FuzzPositions` | 5903262e | 674,889 | nothing |
 | internal/proof | `FuzzDecode` | 5903262e | 1,674,241 | nothing |
 | internal/tools/importer | `FuzzOpen` | 5903262e | 1,742,377 | nothing |
-| internal/cluster | `FuzzMembers` | 5903262e | 67,696 | a bug |
+| internal/cluster | `FuzzMembers` | 5903262e | 67,696 | the target's own fault, after 31 s: it wanted an address of a node that has none |
 | internal/reconcile | `FuzzAnswer` | 5903262e | 3,860,040 | nothing |
 | internal/reconcile | `FuzzReceive` | 5903262e | 583,289 | nothing |
 | internal/node | `FuzzSettings` | 5903262e | 1,240,170 | nothing |
