@@ -297,7 +297,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 - [3255b. A drop raises methods and pages](bugs/3255b-a-drop-raises-methods-and-pages.md)
 - [3258b. Two fast clocks of five drop young claims in a split](bugs/3258b-two-fast-clocks-of-five-drop-young-claims-in-a-split.md)
-- [3309b. A stray of the last releases drop comes back](bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md)
+- [3309b. A stray of the last release's drop comes back](bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md)
 - [3352b. A resolve dated by its fix hides that fix](bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md)
 - [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
@@ -827,6 +827,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [2060. A lab in which every node catches up is slow to be ready (open)](bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
 - [3000. One machine pages a regression past `--min-nodes`](bugs/3000-one-machine-pages-a-regression-past-min-nodes.md)
+- [3001. The recipe for `next` handed out `not-reproduced` as work](bugs/3001-next-hands-out-not-reproduced.md)
+- [3002. The recipe's pager paged for `not-reproduced`](bugs/3002-the-triage-pager-pages-not-reproduced.md)
 - [3003. A Go regression in a newer build stays resolved](bugs/3003-a-go-regression-in-a-newer-build-stays-resolved.md)
 - [3004. `import` did not say that a verification had not counted](bugs/3004-import-is-silent-about-a-copy.md)
 - [3005. A crash in a lambda loses its finding when its line moves](bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md)
@@ -970,6 +972,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3558. A follower put a claim on a line that was cut short](bugs/3558-follower-appends-to-a-cut-line.md)
 - [3559. Python called a group's members complete in a split](bugs/3559-python-calls-a-split-groups-members-complete.md)
 - [3560. The Go client altered a method or a link](bugs/3560-the-go-client-alters-a-method.md)
+- [3561. Exit code 65 was a break that the changelog lacked](bugs/3561-exit-65-was-an-unlisted-break.md)
 - [3562. MCP's fetch skips files after a retraction](bugs/3562-mcps-fetch-skips-files-after-a-retraction.md)
 - [3563. Behind nginx, a node's crash ended an import](bugs/3563-behind-nginx-a-crash-ends-an-import.md)
 - [3564. A follower stopped once the last claim that it had printed expired](bugs/3564-follower-stops-when-its-last-claim-expires.md)
@@ -1039,7 +1042,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4032. A rekey or a move is taken for a refill](bugs/4032-a-rekey-or-a-move-is-taken-for-a-refill.md)
 - [4033. A refill on a fast clock refuses retractions](bugs/4033-a-refill-on-a-fast-clock-refuses-retractions.md)
 - [4034. An old bundle refuses re-enrolled nodes](bugs/4034-an-old-bundle-refuses-re-enrolled-nodes.md)
-- [4035. After a rekey standing applies a later revocation](bugs/4035-after-a-rekey-standing-applies-a-later-revocation.md)
+- [4035. After a rekey, `/v1/standing` applies a later revocation](bugs/4035-after-a-rekey-standing-applies-a-later-revocation.md)
 - [4036. Dead machines' clocks outvote the running ones](bugs/4036-dead-machines-clocks-outvote-the-running-ones.md)
 - [4037. After an image a retry undoes its retraction](bugs/4037-after-an-image-a-retry-undoes-its-retraction.md)
 - [4038. An unknown new node is a second copy](bugs/4038-an-unknown-new-node-is-a-second-copy.md)
@@ -1111,7 +1114,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4241. A resolve that closed nothing pages again](bugs/4241-a-resolve-that-closed-nothing-pages-again.md)
 - [4242. A moved joined pager misses a regression](bugs/4242-a-moved-joined-pager-misses-a-regression.md)
 - [4243. A joined list by prefix gives a bug twice](bugs/4243-a-joined-list-by-prefix-gives-a-bug-twice.md)
-- [4244. Going back changes a repeated reports key](bugs/4244-going-back-changes-a-repeated-reports-key.md)
+- [4244. Going back changes a repeated report's key](bugs/4244-going-back-changes-a-repeated-reports-key.md)
 - [4245. A copy of a renamed Go panic counts anew](bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md)
 - [4246. A void and a restart hide a rise and fall](bugs/4246-a-void-and-a-restart-hide-a-rise-and-fall.md)
 - [4300. A clock that stood still dates claims that expire early](bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md)
