@@ -148,6 +148,11 @@ func TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed(t *testing.T) {
 			setLost(t, s, false)
 			must(t, s.TakeLeftOut(t.Context(), 0))
 			eventually(t, func() bool { return !s.Mending() })
+			held := 159
+			if dir == pendingDir { // a drop of other claims comes meanwhile
+				must(t, drop(s, claims[:1]))
+				held--
+			}
 
 			if restarts {
 				must(t, s.Close())
@@ -162,7 +167,7 @@ func TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed(t *testing.T) {
 			if s.LeftOut() > 0 {
 				must(t, s.TakeLeftOut(t.Context(), 0))
 			}
-			w.equal(fmt.Sprint("held and pending, for ", dir, " with a restart ", restarts), []int{int(s.Stats().Claims), s.Waiting()}, []int{159, 60})
+			w.equal(fmt.Sprint("held and pending, for ", dir, " with a restart ", restarts), []int{int(s.Stats().Claims), s.Waiting()}, []int{held, 60})
 		}
 	}
 }

@@ -32,7 +32,7 @@ This lists every place in the store, the log, the pool and the index that delete
 
 | Where | What goes | The fact | Found |
 | --- | --- | --- | --- |
-| `Compact`, `Log.Remove` | Old files | Their live blocks are copied, both logs are flushed, and the manifest no longer counts them. Any gap has been judged. One that the disk refused stays until the next drop, and is then only renamed. | A gap at a file's end was never judged (3303). |
+| `Compact`, `Log.Remove` | Old files | Their live blocks are copied, both logs are flushed, and the manifest no longer counts them. Any gap has been judged. One that the disk refused stays until it is read, or the horizon has passed that start, and is then only renamed. | A gap at a file's end was never judged (3303). |
 | `Forget` | The records of blocks that have left | Both logs are flushed. | On a full disk they stayed live (3305). |
 | `forgetSpentDrops` | The pool's list of those | Every file that it bears on is durably gone. | |
 | `PurgePending` | Waiting blocks | The operator asked. | |

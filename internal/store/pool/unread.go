@@ -20,11 +20,11 @@ func (p *Pool) Unread() []blocklog.Span {
 	return slices.Clone(p.unread)
 }
 
-// GiveUpUnread spares them no longer.
-func (p *Pool) GiveUpUnread() {
+// ForgetUnread spares one of them no longer.
+func (p *Pool) ForgetUnread(span blocklog.Span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unread = nil
+	p.unread = slices.DeleteFunc(p.unread, func(other blocklog.Span) bool { return other == span })
 }
 
 func (p *Pool) unreadIn(f *file) []blocklog.Span {
