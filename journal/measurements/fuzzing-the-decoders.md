@@ -7,7 +7,7 @@ Without the bound on minimising, one target made 12 tries in its ten minutes. Th
 `FuzzABlockIsRefusedOrReadAsZstd` holds the assembly decoder against the library's.
 
 It found [4420](../bugs/4420-a-crash-with-an-empty-name.md), after which that target ran again, and [4421](../bugs/4421-a-padded-report-could-not-be-passed-on.md).
-The four targets of backups and exports ran apart, for eight or nine minutes each, and found nothing. The decoders of the node's own files were not run.
+`FuzzFrame` has not run again since. The four targets of backups and exports ran apart, for eight or nine minutes each, and found nothing. The decoders of the node's own files were not run.
 
 | Package | Target | Commit | Tries | Result |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 146 open bugs, worst kind first, and 102 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 149 open bugs, worst kind first, and 105 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -13,6 +13,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [4210](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | After the recipe for a lost lab, a surviving machine that is retired never hands over the 201s that it alone holds. | [4210](../../test/open/long/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.py) |
 | Loss | [4215](../bugs/4215-a-drains-read-back-reads-only-the-page-cache.md) | The only holder's search for damage reads its page cache and not its disk, so a drain exits 0 and a 201 is lost at the next reboot. | [4215](../../test/open/4215-a-drains-read-back-reads-only-the-page-cache.py) |
 | Loss | [4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) | A machine that was down for days boots cut off with a slow clock. Its lone claims expire at the first cut after the heal, within `--at-least`. | [4300](../../test/open/4300-a-clock-that-stood-still-dates-claims-that-expire-early.py) |
+| Loss | [4272](../bugs/4272-a-correction-with-now-stays-on-one-node.md) | `retain --now` through a cut-off node exits with 0, and the others drop by the mistake that it corrects. | [4272](../../test/open/4272-a-correction-with-now-through-a-cut-off-node.py) |
 | Loss | [145](../bugs/145-split-lost-both-witnesses.md) | In an uneven split that outlasts `--at-least` and the grace, the majority drops its lone witness, so a confirmed exploit is never counted. | [145](../../test/open/145-an-uneven-split-drops-a-witness.py) |
 | Loss | K3 | The two roots hold each other's second copies, so losing those two disks at once usually loses 201s: the survivors lacked up to 90 after 22 of 32 double kills. | None |
 | Loss | 1022 | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
@@ -109,6 +110,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Page | [4242](../bugs/4242-a-moved-joined-pager-misses-a-regression.md) | A joined pager that is moved never pages a regression, if the resolve is dated by its fix and is on a finding that was linked meanwhile. | [4242](../../test/open/4242-a-moved-joined-pager-misses-a-regression.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
 | Page | [4246](../bugs/4246-a-void-and-a-restart-hide-a-rise-and-fall.md) | A pager that is away for a void and a clean restart of its node misses rises and falls, though every claim is held. | [4246](../../test/open/4246-a-void-and-a-restart-hide-a-rise-and-fall.py) |
+| Page | [4271](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses what a cut-off node confirmed and resolved, if that heals during a restore. | [4271](../../test/open/4271-a-heal-during-a-restore-is-taken-for-history.py) |
 | Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | None |
 | Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
@@ -125,6 +127,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [4015](../bugs/4015-a-full-node-stays-full-after-nine-tenths-have-expired.md) (K28) | A node whose disk its peers' claims have filled stays unwritable, and out of the lab, after nine tenths of its claims have expired. | [4015](../../test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py) |
 | Hang or refusal | [4063](../bugs/4063-backups-across-two-releases.md) | With nothing lost, a backup of a node of de97a1f fails after each drop. | None |
 | Hang or refusal | [4156](../bugs/4156-after-an-upgrade-every-backup-fails.md) | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
+| Hang or refusal | [4273](../bugs/4273-an-upgrade-of-a-quiet-lab-delays-expiry.md) | An upgrade of a quiet lab delays expiry once, by up to `--at-least`. | [4273](../../test/open/4273-an-upgrade-forgets-a-quiet-spell.py) |
 | Hang or refusal | [4216](../bugs/4216-a-lone-node-with-a-bad-manifest-answers-nothing.md) | A lab of one node whose `manifest` is damaged refuses every read for good, though its log is whole and the other manifest is sound. | [4216](../../test/open/4216-a-lone-node-with-a-bad-manifest-answers-nothing.py) |
 | Hang or refusal | [4218](../bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md) | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
 | Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
