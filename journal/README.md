@@ -267,6 +267,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A newcomer reads the short manual](measurements/a-newcomer-reads-the-short-manual.md)
 - [A thousand nodes on real machines](measurements/a-thousand-nodes.md)
 - [An outsider's record of failing labs](measurements/an-outsiders-record.md)
+- [Checking the tests that were changed for level 4](measurements/checking-the-tests-changed-for-level-4.md)
 - [Reading the design as a newcomer](measurements/design-review.md)
 - [Failures after the new store](measurements/failures-after-the-new-store.md)
 - [The last check](measurements/final-check.md)
@@ -283,6 +284,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Tests
 
+- [Failures on the way to level 4](measurements/failures-on-the-way-to-level-4.md)
 - [Fuzzing the decoders](measurements/fuzzing-the-decoders.md)
 - [The simulation on fresh seeds](measurements/the-simulation-on-fresh-seeds.md)
 - [The simulation, traced](measurements/the-simulation-traced.md)
@@ -1048,7 +1050,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4038. An unknown new node is a second copy](bugs/4038-an-unknown-new-node-is-a-second-copy.md)
 - [4039. One zone makes a new node known](bugs/4039-one-zone-makes-a-new-node-known.md)
 - [4060. A node that was away, or a majority that never had the claims, excuses their loss](bugs/4060-other-nodes-excuse-a-loss.md)
+- [4061. An unbroken majority excuses a lost sites claims](bugs/4061-an-unbroken-majority-excuses-a-lost-sites-claims.md)
+- [4062. The last release's restore always fails on a new node](bugs/4062-the-last-releases-restore-always-fails-on-a-new-node.md)
 - [4063. Backups and restores across two releases gave advice that could not work](bugs/4063-backups-across-two-releases.md)
+- [4064. The last release's forget deletes a doubted snapshot](bugs/4064-the-last-releases-forget-deletes-a-doubted-snapshot.md)
+- [4065. Only one run fails after a loss of old claims](bugs/4065-only-one-run-fails-after-a-loss-of-old-claims.md)
 - [4066. An upgrade splits a lab that was made again](bugs/4066-an-upgrade-splits-a-lab-that-was-made-again.md)
 - [4067. Runs that overlap pile up](bugs/4067-overlapping-runs-pile-up.md)
 - [4068. One stale run makes a false loss](bugs/4068-a-stale-run-makes-a-false-loss.md)
@@ -1056,6 +1062,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4070. An export replaces the last copy of a revocation](bugs/4070-a-lost-revocation-passes.md)
 - [4071. On a slow link each publish asks the time twice](bugs/4071-on-a-slow-link-each-publish-asks-the-time-twice.md)
 - [4072. A drop in the middle of a run tears the snapshot](bugs/4072-a-drop-tears-a-snapshot.md)
+- [4073. Restore latest calls a doubting snapshot whole](bugs/4073-restore-latest-calls-a-doubting-snapshot-whole.md)
 - [4090. Masking a name from code joined two bugs](bugs/4090-masking-a-name-joined-two-bugs.md)
 - [4091. A heading was cut inside its kind](bugs/4091-a-heading-was-cut-inside-its-kind.md)
 - [4092. A function that Go's compiler made was taken for output](bugs/4092-a-generated-go-function-was-taken-for-output.md)
@@ -1082,6 +1089,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4158. A node of the last release serves half a restore](bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md)
 - [4159. A stalled restore stops all reads with no alert](bugs/4159-a-hold-shows-in-no-alert.md)
 - [4160. A killed restore pages resolved bugs after 30 s](bugs/4160-a-killed-restore-pages-resolved-bugs-after-30-s.md)
+- [4161. After a restore the other backup fails for good](bugs/4161-after-a-restore-the-other-backup-fails-for-good.md)
+- [4162. One restore ends the hold of another](bugs/4162-one-restore-ends-the-hold-of-another.md)
 - [4163. A torn snapshot of an old node still reopens a bug](bugs/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.md)
 - [4180. An oversized group's links outlast any total](bugs/4180-an-oversized-groups-links-outlast-any-total.md)
 - [4181. A correction through a cut-off node passes for tighter](bugs/4181-a-correction-through-a-cut-off-node-passes-for-tighter.md)
@@ -1117,6 +1126,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4244. Going back changes a repeated report's key](bugs/4244-going-back-changes-a-repeated-reports-key.md)
 - [4245. A copy of a renamed Go panic counts anew](bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md)
 - [4246. A void and a restart hide a rise and fall](bugs/4246-a-void-and-a-restart-hide-a-rise-and-fall.md)
+- [4270. Any drop gave up an unread part of the pool](bugs/4270-a-drop-gave-up-an-unread-pool.md)
+- [4271. A heal during a restore is taken for history](bugs/4271-a-heal-during-a-restore-is-taken-for-history.md)
+- [4272. A correction with `--now` stays on a cut-off node](bugs/4272-a-correction-with-now-stays-on-one-node.md)
+- [4273. An upgrade of a quiet lab delays expiry](bugs/4273-an-upgrade-of-a-quiet-lab-delays-expiry.md)
 - [4300. A clock that stood still dates claims that expire early](bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md)
 - [4301. Unlived claims fill a restored lab's total](bugs/4301-unlived-claims-fill-a-restored-labs-total.md)
 - [4302. A test outgrew its wait for a cut](bugs/4302-a-test-outgrew-its-wait-for-a-cut.md)
