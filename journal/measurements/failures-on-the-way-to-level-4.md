@@ -16,3 +16,5 @@ The whole of CI first ran on d068c2e4, beside other work that took the machine's
 | `TestAZoneIsCutOffAndThenDestroyed` | Flushes on the shared disk took over a second, before any fault. That is inferred from its history. | Nothing. |
 
 The second run, on b6c10b7c, stopped in its first minute: the type checker took two open cases, whose names start with K, for source.
+
+The third, on 8b178a8e, had the machine to itself at first. The last two tests of the table passed in it. It was stopped once the journal's index proved out of date.
