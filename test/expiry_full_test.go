@@ -31,6 +31,12 @@ func withOneFullDisk(t *testing.T, binary string) (l *lab.Lab, free func()) {
 	a.observeMany("young", 20)
 	awaitWhole(l)
 	fill()
+	if binary == lab.Binary(t) { // which may have been packing a file, and so gives some room back
+		eventually(t, "a disk that stays full", func() bool {
+			fill()
+			return get[object](agentOf(t, l, 0, 0), "/v1/status")["disk_full"] == true
+		})
+	}
 	return l, free
 }
 

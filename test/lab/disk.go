@@ -56,7 +56,10 @@ func (l *Lab) SmallDisk(node int, bytes int64) (fill, free func()) {
 	filler := filepath.Join(dir, "filler")
 	fill = func() {
 		l.note("fill the disk of", []int{node})
-		if err := os.WriteFile(filler, make([]byte, bytes), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		file, err := os.OpenFile(filler, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		l.must(err)
+		defer func() { _ = file.Close() }()
+		if _, err := file.Write(make([]byte, bytes)); !errors.Is(err, syscall.ENOSPC) {
 			l.t.Fatalf("filling the disk: got %v, want ENOSPC", err)
 		}
 	}
