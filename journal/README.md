@@ -1144,6 +1144,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4401. A watch lost its place at a revocation among expired claims](bugs/4401-revocation-among-expired-claims.md)
 - [4420. A garbled crash report had an empty name](bugs/4420-a-crash-with-an-empty-name.md)
 - [4421. A padded health report could not be passed on](bugs/4421-a-padded-report-could-not-be-passed-on.md)
+- [4422. A test's full disk got room back](bugs/4422-a-tests-full-disk-got-room-back.md)
 
 ### Reviews and whole-lab checks
 

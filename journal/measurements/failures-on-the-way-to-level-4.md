@@ -18,3 +18,4 @@ The whole of CI first ran on d068c2e4, beside other work that took the machine's
 The second run, on b6c10b7c, stopped in its first minute: the type checker took two open cases, whose names start with K, for source.
 
 The third, on 8b178a8e, had the machine to itself at first. The last two tests of the table passed in it. It was stopped once the journal's index proved out of date.
+The fourth, on e79cfa2d, met [4422](../bugs/4422-a-tests-full-disk-got-room-back.md).

@@ -17,3 +17,5 @@ The two commits ran in turn, three times each. Each figure is the median, and th
 A 201 takes half as long again. The manifest's note of what is flushed is now itself flushed before anything is acknowledged, so each side has two flushes in a row.
 Without that, damage to the last second before a power cut passed for a torn write ([301](../bugs/301-a-store-knows-what-it-has-lost.md)). It was not tuned.
 The p99 varies more between runs than between commits. Bytes on disk were not measured; no format of a claim changed.
+
+The same runs of e79cfa2d gave 112 µs of CPU (111-115) against 102 (102-106), and a median 201 of 6.3 ms (6.3-6.6) against 4.3 (4.1-4.4).
