@@ -57,6 +57,30 @@ type Mapper interface {
 	Map(size int64) ([]byte, error)
 }
 
+// Evicter is a File that the system keeps a copy of in memory.
+type Evicter interface {
+	// Evict has the next reads of all that is flushed come from the disk.
+	Evict() error
+}
+
+// EvictAll evicts each file in a folder. It passes over those that have gone, or are another user's.
+func EvictAll(fsys FS, dir string) error {
+	names, err := fsys.List(dir)
+	for _, name := range names {
+		file, failure := fsys.OpenFile(filepath.Join(dir, name), false)
+		if failure == nil {
+			if cached, is := file.(Evicter); is {
+				failure = cached.Evict()
+			}
+			failure = errors.Join(failure, file.Close())
+		}
+		if !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, syscall.EISDIR) && !errors.Is(failure, fs.ErrPermission) {
+			err = cmp.Or(err, failure)
+		}
+	}
+	return err
+}
+
 // BytesIn adds up the sizes of the files in a folder. One that cannot be opened counts for nothing.
 func BytesIn(fsys FS, dir string) (total int64) {
 	names, _ := fsys.List(dir)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"time"
 
 	"tallowreach.example/echomem/internal/blocklog"
@@ -53,8 +54,7 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	if err := errors.Join(err, s.rereadPool(false)); err != nil {
 		return err
 	}
-	mended := func(problem string) { s.options.Log.Warn("repairing the store", "problem", problem) }
-	if err := errors.Join(s.log.MendDropped(mended), s.log.MendDictionaries(mended)); err != nil && !disk.IsUnwritable(err) {
+	if err := s.mendFromMemory(); err != nil && !disk.IsUnwritable(err) {
 		return err
 	}
 	extent := s.now().ledger.Extent // once, since a later snapshot may hold more claims than this one has had
@@ -75,6 +75,12 @@ func (s *Store) scrubPass(ctx context.Context, tick time.Duration) error {
 	return s.health.judgeRead(s.db.Check(ctx))
 }
 
+// mendFromMemory reads the list of dropped records and the dictionaries, and writes again any that is damaged.
+func (s *Store) mendFromMemory() error {
+	mended := func(problem string) { s.options.Log.Warn("repairing the store", "problem", problem) }
+	return errors.Join(s.log.MendDropped(mended), s.log.MendDictionaries(mended))
+}
+
 // readRecords reads about scrubBytes of the log's claims from seq on, and returns the first that it has not tried.
 func (s *Store) readRecords(seq, end uint64) (next uint64, err error) {
 	err = s.readLedger(func(r ledger.Reader) (err error) {
@@ -93,7 +99,7 @@ func (s *Store) readRecords(seq, end uint64) (next uint64, err error) {
 // The first step is from 0. It returns where the next begins, or 0 after the last.
 func (s *Store) ReadBack(from uint64) (next uint64, err error) {
 	if from == 0 {
-		if err := s.eachOrphan(func(*pool.Waiting) error { return nil }); err != nil {
+		if err := s.beginReadBack(); err != nil {
 			return 0, err
 		}
 	}
@@ -103,4 +109,11 @@ func (s *Store) ReadBack(from uint64) (next uint64, err error) {
 		next = 0
 	}
 	return next, cmp.Or(s.Err(), err)
+}
+
+// beginReadBack has the system forget its copies of both logs, which would hide damage to the disk, and reads all but the accepted claims.
+func (s *Store) beginReadBack() error {
+	o := &s.options
+	err := errors.Join(s.Sync(), disk.EvictAll(o.FS, filepath.Join(o.Dir, logDir)), disk.EvictAll(o.FS, filepath.Join(o.Dir, pendingDir)))
+	return errors.Join(err, s.mendFromMemory(), s.eachOrphan(func(*pool.Waiting) error { return nil }))
 }
