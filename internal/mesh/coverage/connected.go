@@ -91,18 +91,27 @@ func (t *Table) inSyncSince(at time.Duration) bool {
 // owingLevel is the feature level of the first release that passes on who owes.
 const owingLevel = 4
 
-// AgesFor is Ages for a peer whose release knows a feature level. An earlier release would count a node that owes, and have
-// others count it, so it is told that the node is untrusted. That takes the node out of its 45% too, and so is done only
-// while those that owe nothing are a majority. Their watermarks must be young, so that this ends before any reads would stop.
+// AgesFor is Ages for a peer whose release knows a feature level. An earlier release would count a node that owes or may owe,
+// and have others count it, so it is told that the node is untrusted. If too few would be left, only those that owe are hidden.
 func (t *Table) AgesFor(now time.Duration, level uint64) []byte {
 	if t.hides(now, level) {
 		return nil
 	}
-	ages := t.Ages(now)
-	if level >= owingLevel {
-		return ages
+	if level < owingLevel {
+		doubted := t.all(t.owes || t.mayOwe, func(e *entry) bool { return e.owes || e.mayOwe })
+		for _, hidden := range []roster.Set{doubted, t.AllOwing()} {
+			if ages := t.agesDistrusting(now, hidden); ages != nil {
+				return ages
+			}
+		}
 	}
-	owing, marked := t.AllOwing(), slices.Clone(ages)
+	return t.Ages(now)
+}
+
+// agesDistrusting is Ages with some nodes marked as untrusted. That takes them out of the reader's 45% too, so it returns nil
+// unless the others are a majority. Their watermarks must be young, so that this ends before any reads would stop.
+func (t *Table) agesDistrusting(now time.Duration, hidden roster.Set) []byte {
+	ages := slices.Clone(t.Ages(now))
 	sound, counted := 0, 0
 	for rank := range t.entries {
 		e := &t.entries[rank]
@@ -111,16 +120,16 @@ func (t *Table) AgesFor(now time.Duration, level uint64) []byte {
 		}
 		switch {
 		case ages[rank] == 0:
-		case owing.Has(rank):
-			marked[rank] |= untrustedBit
+		case hidden.Has(rank):
+			ages[rank] |= untrustedBit
 		case e.counts() && (rank == t.roster.Rank && t.Believed() || e.covered(now+Lifetime/2)):
 			sound++
 		}
 	}
 	if 2*sound <= counted {
-		return ages
+		return nil
 	}
-	return marked
+	return ages
 }
 
 // AllOwing returns the nodes that owed at their watermarks in Ages, or nil if there are none.

@@ -92,3 +92,38 @@ func TestAnEarlierReleaseCountsARefilledNodeOnlyIfReadsNeedIt(t *testing.T) {
 		t.Error("it is not covered though the majority is about to lapse")
 	}
 }
+
+func TestAnEarlierReleaseIsNotToldToCountARebootedNode(t *testing.T) {
+	n := newRefilled(t)
+	n.syncWith("b", "c", "d", "e")
+	rank := func(name string) int {
+		peer, _ := n.roster.View.Node(name)
+		return n.roster.RankOf(peer)
+	}
+	covered := func(rebooted, refilled []string) (names string) {
+		n.syncWith("b", "c", "d")
+		var sets [2]roster.Set
+		for i, some := range [][]string{rebooted, refilled} {
+			sets[i] = n.roster.NewSet()
+			for _, name := range some {
+				sets[i].Add(rank(name))
+			}
+		}
+		order := n.roster.OrderOf(n.roster.Keys)
+		n.Merge(n.now+1, n.Ages(n.now), sets[0], sets[1], nil, order, true, nil)
+		peer := coverage.New(time.Hour, roster.New(n.roster.View, n.roster.Nodes[rank("e")].Enrolment), true)
+		peer.Merge(n.now+1, n.AgesFor(n.now+1, 3), nil, nil, nil, order, true, nil)
+		for _, name := range []string{"a", "b", "c", "d"} {
+			if peer.Covers(rank(name), n.now+1) {
+				names += name
+			}
+		}
+		return names
+	}
+	if got := covered([]string{"b"}, nil); got != "acd" {
+		t.Errorf("with b rebooted, it covers %s", got)
+	}
+	if got := covered([]string{"b"}, []string{"c"}); got != "abd" {
+		t.Errorf("with c refilled as well, so that only one can be spared, it covers %s", got)
+	}
+}
