@@ -214,6 +214,10 @@ func (p *Table) lead(t *tree) {
 		if !p.coverage.Enough(p.heardIn(t)) {
 			return
 		}
+		// In a lab of two, this node alone is enough. But its answer would count the other, on a watermark that rests on clocks.
+		if t.heard.Len() == 1 && p.coverage.CoversAnother(p.links.Now(), t.heard) {
+			return
+		}
 		p.grant(t, t.covers)
 		p.open(t, 0, 0)
 	}

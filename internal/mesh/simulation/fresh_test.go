@@ -147,3 +147,25 @@ func TestTheSmallSideOfASplitMakesNoFreshRead(t *testing.T) {
 	}
 	w.freshRead(w.all[15])
 }
+
+// Alone it is over 45% of the lab, and its watermark of the other node looks young.
+func TestAFreshReadInALabOfTwoHearsFromAPeerThatItCounts(t *testing.T) {
+	t.Parallel()
+	const pause = 12 * time.Second
+	w := running(t, setup{nodes: 2})
+	n, peer := w.all[0], w.all[1]
+	w.freshRead(n)
+	w.run(time.Second)
+	w.split(w.isolate([]*node{n}))
+	n.pause()
+	peer.publish()
+	w.run(pause)
+	w.liars++ // its clock is one, so its plain reads are not held to the truth
+	n.zero, n.skew, n.paused = n.zero-pause, n.skew-pause, false
+	granted := n.askFresh()
+	n.resume()
+	w.within(5*time.Second, "granted", func() error { return unless(granted()) })
+	if s := n.status(); !s.Ready || s.Connected != 1 {
+		t.Fatalf("it answers without its peer's claim, at %+v", s)
+	}
+}
