@@ -91,6 +91,12 @@ func TestANodeThatHasLostRecordsServesNoAgent(t *testing.T) {
 
 func TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder(t *testing.T) {
 	t.Parallel()
+	t.Run("after a stop", func(t *testing.T) { writeACopyOverTheFolder(t, (*lab.Lab).Stop) })
+	t.Run("after a crash", func(t *testing.T) { writeACopyOverTheFolder(t, (*lab.Lab).Kill) })
+}
+
+func writeACopyOverTheFolder(t *testing.T, end func(*lab.Lab, ...int)) {
+	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 3})
 	awaitWhole(l)
 	l.Kill(2)
@@ -101,7 +107,7 @@ func TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder(t *testing.T) {
 	a := agentOf(t, l, 0, 0)
 	stored := a.observeMany("s", 5)
 	l.Kill(1)
-	l.Stop(0)
+	end(l, 0)
 	must(t, exec.Command("cp", "-a", aside+"/.", l.NodeDir(0)).Run())
 	l.Start(0, 2)
 	wantRefusalsFor(t, l, 3*time.Second, 0, 2)

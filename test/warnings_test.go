@@ -238,9 +238,16 @@ func TestACopyIsNotCoveredUntilItsOriginalIsRuledOut(t *testing.T) {
 				}
 
 				l.Kill(0)
-				if running {
-					l.Heal()
-				} else {
+				l.Heal()
+				if running { // its address now refuses, as it would behind a firewall
+					l.Start(copied)
+					l.AwaitReady(copied)
+					eventually(t, "the way out", func() bool {
+						return strings.Contains(warningsOf(agentOf(t, l, copied, 0)), "start this node once with --moved")
+					})
+					l.Await("all but the node with a copy", func(s httpapi.Status) bool { return s.Connected == 3 }, 1, copied)
+					l.Kill(copied)
+					l.Split(0)
 					l.Serve = []string{"--moved"}
 				}
 				l.Start(copied)

@@ -31,7 +31,7 @@ func (f *Folder) Saved(r *manifest.Record) {
 	s := state{
 		Version: stateVersion, Node: n.Key, Records: n.Records, Trusted: n.Trusted, Unproven: n.Unproven, Epochs: map[uint64]uint64{},
 		UnderReplicated: n.UnderReplicated + log.Claims - min(log.Claims, n.UnderReplicatedAt), Position: log.Claims, Stamp: log.Stamp,
-		Past: past(n.Past), Reclaiming: n.Reclaiming, Mounting: n.Mounting, Mirrored: true,
+		Past: past{n.Past.Place, n.Past.Address, n.Past.Settled}, Reclaiming: n.Reclaiming, Mounting: n.Mounting, Mirrored: true,
 	}
 	maps.Copy(s.Epochs, n.Epochs)
 	if content := s.encode(); f.write(f.inner(stateFile), content) { // the outer one is never ahead
