@@ -50,3 +50,24 @@ func TestAPullThatMeetsDamageIsCompleteOnlyOnceThatIsMended(t *testing.T) {
 	l.agree(3, l.nodes...)
 	l.eventually("the damage mended", func() bool { return damaged.store.Mended() == 1 })
 }
+
+// A node that is mending says that it is leaving, as a drained one does, so that no copy rests on it.
+func TestADrainWaitsForANodeThatIsMending(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 3)
+	leaver, mending := l.nodes[0], l.nodes[1]
+	mending.hasPeers = func() bool { return true }
+	l.start(l.nodes...)
+	ids := leaver.derive(leaver.publish(1, 10)[0], "the first")
+	l.agree(2, l.nodes...)
+	mending.spoil("log", "the first")
+	if _, _, err := mending.store.AnyBlocks(ids, 1); !errors.Is(err, store.ErrMending) {
+		t.Fatalf("a read gave %v", err)
+	} else if holders, err := leaver.drainWithin(2 * time.Second); err == nil {
+		t.Fatalf("it settled for %v", holders)
+	}
+	mending.store.BorrowFrom(mending.mesh)
+	if holders, err := leaver.drainWithin(time.Minute); len(holders) != 2 {
+		t.Fatalf("after the mending it drained to %v: %v", holders, err)
+	}
+}

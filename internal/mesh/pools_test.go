@@ -139,3 +139,51 @@ func TestAFullNodeHandsOverNothingThatDamageStranded(t *testing.T) {
 		t.Errorf("full: %v, stranded: %v, and a drain gave %v", n.store.Full(), n.pools(stranded), err)
 	}
 }
+
+// The claim has left the pool for its age, though the policy keeps it. Its parent is sound only on the node that is away.
+func TestADrainWaitsForTheNodeThatMayHaveADamagedAncestor(t *testing.T) {
+	t.Parallel()
+	l := newLabThatExpires(t, 5, 1)
+	n, away := l.nodes[0], l.nodes[4]
+	for _, o := range l.nodes {
+		l.must(o.mesh.Close())
+	}
+	root := n.witness(n, 0)
+	ancestor := n.derive(root, "the ancestor")[0]
+	stranded := n.derive(ancestor, "a descendant")[0]
+	blocks, _, err := n.store.AnyBlocks([]claim.ID{root, ancestor}, 1<<20)
+	l.must(err)
+	_, err = away.store.Ingest(blocks, store.IngestOptions{})
+	horizon := time.Now().Add(time.Millisecond)
+	away.collect(horizon)
+	l.must(errors.Join(err, away.store.Close(), n.store.Close()))
+	away.mesh = nil
+	n.spoil("log", "the ancestor")
+	l.must(os.RemoveAll(filepath.Join(n.dataDir(), "index")))
+	for _, o := range l.nodes[1:4] {
+		o.collect(horizon)
+		o.link(false)
+	}
+	n.restart(false)
+	l.must(n.mesh.Close())
+	n.collect(horizon)
+	n.link(false)
+	l.eventually("out of the pool", func() bool {
+		n.store.ExpireStranded(t.Context())
+		return n.mesh.Status().Ready && !n.pools(stranded)
+	})
+	if holders, err := n.drainWithin(30 * time.Second); err == nil || !strings.Contains(err.Error(), away.key.Name()) {
+		t.Fatalf("it drained to %v: %v", holders, err)
+	}
+	away.restart(false)
+	var holders []string
+	l.eventually("drained", func() bool {
+		holders, err = n.drainWithin(5 * time.Second)
+		return err == nil
+	})
+	for _, o := range l.nodes {
+		if slices.Contains(holders, o.key.Name()) {
+			o.mustHold("the descendant", stranded)
+		}
+	}
+}
