@@ -40,7 +40,8 @@ func (r *Request) gains(n *identity.Node, i int) bool {
 	if r.first[i] == nil {
 		return !n.Joining // other nodes may not have heard of it
 	}
-	return r.placement().Apart(r.first[i], n)
+	apart := r.placement().Apart(r.first[i], n)
+	return apart && (!n.Joining || !r.placement().AnyJoinedBeside(r.first[i]))
 }
 
 // gainsAny is gains for all that a request still needs.

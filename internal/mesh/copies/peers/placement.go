@@ -36,7 +36,7 @@ func placementOf(r *roster.Roster) Placement {
 			p.zones[n.Zone] = true
 		}
 	}
-	p.anyJoined = slices.ContainsFunc(permanent, func(n identity.Node) bool { return !n.Joining && p.suits(&n) })
+	p.anyJoined = p.AnyJoinedBeside(&r.Self)
 	return p
 }
 
@@ -102,4 +102,9 @@ func (p *Placement) suits(n *identity.Node) bool {
 // wait for it once this disk is lost. So such a one will do only where no other could.
 func (p *Placement) Confirms(n *identity.Node) bool {
 	return p.suits(n) && (!n.Joining || !p.anyJoined)
+}
+
+// AnyJoinedBeside reports whether some node that has joined could hold a second copy to one on o.
+func (p *Placement) AnyJoinedBeside(o *identity.Node) bool {
+	return slices.ContainsFunc(p.roster.View.Permanent(), func(n identity.Node) bool { return !n.Joining && p.Counts(&n) && p.Apart(o, &n) })
 }
