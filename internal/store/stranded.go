@@ -62,8 +62,7 @@ func (s *Store) TendStranded() {
 	}
 	defer s.stranded.busy.Release(1)
 	_ = s.recallStranded() // the caller asks again
-	lapsed := s.stranded.lapsed.Load()
-	lapsing := lapsed != nil && (*lapsed)(0)
+	lapsing := s.hasLapsed(0)
 	if lapsing && !s.stranded.lapsing {
 		signal(s.stranded.wanted)
 	}

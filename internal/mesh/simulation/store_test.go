@@ -43,6 +43,8 @@ type memStore struct {
 	// cut is the node's, and adopted the pending claims that it keeps for good.
 	cut     retention.Cut
 	adopted map[int32]bool
+	// waited lists those of its own that it has accepted after a wait.
+	waited []int32
 	// laterErr, if set, is what a full store gives when it is tried again.
 	laterErr error
 	// These, if set, fail the next call of PendingIDs, and of ScanPool.
@@ -93,6 +95,9 @@ func (s *memStore) missing(c int32) (parents []int32) {
 // accept appends a claim, and all that waited only for it. Runs that the mesh has seen stay as they are.
 func (s *memStore) accept(c int32, source uint64, seen int) {
 	s.append(c)
+	if s.waits(c) && !s.cached(c) {
+		s.waited = append(s.waited, c)
+	}
 	delete(s.pool, c)
 	s.node.w.noteAccepted(s.node, c)
 	if last := len(s.runs) - 1; last >= seen && s.runs[last].Source == source && s.runs[last].Bytes < 1<<20 {

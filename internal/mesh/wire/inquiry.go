@@ -1,0 +1,15 @@
+package wire
+
+import "tallowreach.example/echomem/claim"
+
+// Inquiry asks, on a visit, what has become of some claims that were pending on the receiver.
+type Inquiry struct{ IDs []claim.ID }
+
+// Expired answers with those that the sender has accepted, and that have since expired.
+type Expired struct{ IDs []claim.ID }
+
+func (*Inquiry) kind() kind { return kindInquiry }
+func (*Expired) kind() kind { return kindExpired }
+
+func (m *Inquiry) fields(c *codec) { c.ids(1, &m.IDs) }
+func (m *Expired) fields(c *codec) { c.ids(1, &m.IDs) }

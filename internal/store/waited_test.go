@@ -1,0 +1,54 @@
+package store
+
+import (
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+func TestAStoreHasOutlivedOnlyWhatWaitedWasAcceptedAndExpired(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, parent := open(t, w.asNode(fs)), w.observe(0, "s")
+	released, purged, unknown := w.relay(1, parent), w.relay(2, w.observe(0, "never sent")), w.relay(3, parent)
+	ids := []claim.ID{released.id, purged.id, unknown.id}
+	ingest(t, s, released, purged)
+	ingest(t, s, parent)
+	_, err := s.PurgePending("")
+	must(t, err)
+	eventually(t, func() bool {
+		listed, _ := disk.ReadFile(fs, "data/"+waitedName)
+		return len(listed) > 0
+	})
+	afterARestart := func() []claim.ID {
+		must(t, s.Close())
+		s = open(t, w.asNode(fs))
+		setLost(t, s, false)
+		s.SetLapsed(func(uint64) bool { return true })
+		return s.Outlived(ids)
+	}
+	setLost(t, s, false)
+	w.equal("while it is held", len(afterARestart()), 0)
+	ingest(t, s, w.observe(3, "since"))
+	collect(t, s, sweepTo(w.now(), 0))
+	w.equal("once it has expired", afterARestart(), ids[:1])
+	setLost(t, s, true)
+	w.equal("after a loss", len(afterARestart()), 0)
+}
+
+func TestOnlyAnOldCopyThatNothingYoungAwaitsIsDiscarded(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, parent := w.open(disktest.New()), w.observe(0, "s")
+	stale, own, awaited := w.relay(1, parent), w.relay(2, parent), w.relay(3, parent)
+	young := w.derive(0, "young", awaited)
+	_, err := s.Ingest(blocksOf(stale, awaited, young), IngestOptions{Copy: true})
+	must(t, err)
+	ingest(t, s, own)
+	s.SetLapsed(func(clock uint64) bool { return clock < young.id.Clock() })
+	ids := []claim.ID{stale.id, own.id, awaited.id, young.id}
+	s.DiscardCopies(ids)
+	held, err := s.Held(ids)
+	must(t, err)
+	w.equal("what is held", held, []Status{0, Pending, Pending, Pending})
+}
