@@ -81,11 +81,26 @@ func TestASilentRootIsSoonLeftIfTheOtherTreeHasFalteredMeanwhile(t *testing.T) {
 	atMost(t, "nodes beneath the frozen root", beneath, 1) // its heir has no other place to go
 }
 
-// A root has one keeper, so meanwhile it sends each claim to a spare as well.
+// A root asks its deputy, or its one keeper if the spares are slow. Meanwhile it has to do with the worse of the two.
 func TestAKeeperThatRefusesOnceIsSoonAskedAgain(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 5})
-	root, keeper, answers := w.all[0], w.all[w.nodes-1], 0
+	checkAskedAgainAfterARefusal(t, w, w.holderFor(w.all[0]))
+
+	w = running(t, setup{nodes: 5})
+	w.delay = func(from, to int) time.Duration {
+		if from == 0 && to != w.nodes-1 {
+			return 40 * time.Millisecond
+		}
+		return 500 * time.Microsecond
+	}
+	w.run(time.Minute) // until it has timed them
+	checkAskedAgainAfterARefusal(t, w, w.all[w.nodes-1])
+}
+
+func checkAskedAgainAfterARefusal(t *testing.T, w *world, keeper *node) {
+	t.Helper()
+	root, answers := w.all[0], 0
 	keeper.tamper = func(message wire.Message) wire.Message {
 		answer, is := message.(*wire.Confirmed)
 		if !is || len(answer.Held) == 0 {

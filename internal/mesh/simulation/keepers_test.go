@@ -182,3 +182,33 @@ func TestASpareThatIsNoLongerNeededIsDropped(t *testing.T) {
 	}
 	w.within(time.Minute, "left with two copy links", func() error { return unless(copyLinks() == 2) })
 }
+
+// lostWith publishes on some nodes for a while, stops them at one instant, and counts the 201s that no other node holds.
+func (w *world) lostWith(nodes ...*node) (lost, stored int) {
+	for range 200 {
+		each(nodes, func(n *node) { n.publish() })
+		w.run(w.upTo(2 * time.Millisecond))
+	}
+	each(nodes, (*node).kill)
+	for c, sc := range w.claims {
+		if sc.stored {
+			stored++
+		}
+		if sc.stored && len(w.holding(int32(c))) == 0 {
+			lost++
+		}
+	}
+	return lost, stored
+}
+
+func TestBothRootsAreLostWithoutAny201(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 8, 30} {
+		w := running(t, setup{nodes: nodes})
+		w.run(5 * time.Second)
+		roots := w.roots()
+		if lost, stored := w.lostWith(roots[0], roots[1]); lost > 0 || stored < 350 {
+			t.Errorf("in a lab of %d, %d of %d were on the roots alone", nodes, lost, stored)
+		}
+	}
+}

@@ -51,6 +51,8 @@ type Host interface {
 	Members() roster.Set
 	// Watermark is when the peer is last known, by way of any node, to have been running.
 	Watermark(peer *identity.Node) time.Duration
+	// CoveredAt is Covered of package coverage.
+	CoveredAt(peer *identity.Node) time.Duration
 	// Own is that of package cuts.
 	Own() retention.Cut
 }
@@ -155,6 +157,7 @@ func (s *Set) followKeepers(keepSpares bool) {
 		}
 	}
 	s.spanZones()
+	s.nameDeputy(len(keepers) == 1)
 	for _, p := range slices.Backward(s.peers) {
 		if s.store.Waiting() == 0 {
 			p.Vouched = 0
@@ -167,12 +170,27 @@ func (s *Set) followKeepers(keepSpares bool) {
 		case !p.Link.Open() || len(p.asked) > 0:
 		case !p.Keeper && (wanted < 0 || !suits) && now > p.usedAt+ProbeEvery && p.Vouched == 0 && !keepSpares:
 			s.links.Drop(p.Link, "idle")
-		case now > p.askedAt+ProbeEvery || (p.Leaving || p.Keeper && p.Refused == 1) && now > p.askedAt+recheckEvery:
+		case now > p.askedAt+ProbeEvery || (p.Leaving || (p.Keeper || p.Deputy) && p.Refused == 1) && now > p.askedAt+recheckEvery:
 			s.probe(p)
 		}
 	}
 	if wanted > 0 {
 		s.dialSpare(s.Suits, member)
+	}
+}
+
+// nameDeputy picks the nearest spare that can be one, if one is wanted.
+func (s *Set) nameDeputy(wanted bool) {
+	var deputy *Peer
+	for _, p := range s.peers {
+		p.Deputy = false
+		fits := wanted && !p.Keeper && s.Serves(p) && !p.Link.Peer().Joining && s.host.CoveredAt(p.Link.Peer()) > p.linkedAt
+		if fits && (deputy == nil || p.Link.RoundTrip()+Hedge/3 < deputy.Link.RoundTrip()) {
+			deputy = p
+		}
+	}
+	if deputy != nil {
+		deputy.Deputy = true
 	}
 }
 
@@ -186,5 +204,5 @@ func (s *Set) dial(n *identity.Node) { s.add(s.links.Dial(*n, wire.Copy)) }
 
 func (s *Set) add(l *links.Link) {
 	now := s.links.Now()
-	s.peers = append(s.peers, &Peer{Link: l, askedAt: now, usedAt: now})
+	s.peers = append(s.peers, &Peer{Link: l, linkedAt: now, askedAt: now, usedAt: now})
 }
