@@ -54,21 +54,48 @@ var (
 	valueInName = pattern.Lazy(`\w ?= ?("[^"]*"?|'[^']*'?|[^\s=(]\S*)|[(,] ?("[^"]*"|'[^']*'|[A-Za-z]*(?:[0-9]+[A-Za-z]+){2,}[0-9]*\b)`)
 )
 
+var (
+	// plainSigns matches the forms whose ":" or "=" brings in no secret: a resource's name, a package's coordinates,
+	// a version, a selector of Objective-C or Swift, and an empty default.
+	plainSigns = pattern.Lazy(`\b[au]rn:[\w:/.*@+-]+|^(?:com|org|net|io)(?:\.[\w-]+)+:[a-z][a-z_.-]*(?:[0-9][a-z_.-]*)?(?::|$)|:v?[0-9]+\.[0-9]+\.[0-9]` +
+		`|(?:\w+:)+(?:[\])]|$)|= ?(?:(?i:none|null|nil|true|false)|""|'')[,)]`)
+	// parameterType is a colon and a type, where it stands in a list of parameters.
+	parameterType = pattern.Lazy(`: ?[&*\[]*[A-Za-z_]+(?:8|16|32|64|128|256)?[ ,)\[\]<.?:|]`)
+	// chosenByHand marks a secret that a person may have chosen, which could be guessed from its hash.
+	chosenByHand = pattern.Lazy(`(?i)pass|pwd|credential`)
+)
+
+// withoutPlainSigns blanks the signs of a name that label no value, and keeps its length.
+func withoutPlainSigns(name string) string {
+	blank := func(form string) string { return strings.ReplaceAll(strings.ReplaceAll(form, ":", "."), "=", ".") }
+	function, parameters := cutAny(plainSigns().ReplaceAllStringFunc(name, blank), "(")
+	return function + parameterType().ReplaceAllStringFunc(parameters, blank)
+}
+
 // publicName is what is published of a logical location's name. It goes into a subject, which nothing can withhold.
 // But a mask can also make two bugs one, so only values are masked, and a plain name from code stays as it is.
+// Where only a word such as "key" suggests a secret, the value may as well be what tells two bugs apart, so a hash stands for it.
 func publicName(name string, aboutSecret bool) string {
 	if name == "" {
 		return ""
 	}
-	text := redaction{text: name}
-	text.hideGroups(userAndPassword(), passwordOption(), labelledInName())
-	if aboutSecret || namesSecret(name) {
-		text.hideGroups(valueInName())
-	}
 	if aboutSecret && !strings.ContainsFunc(name, func(r rune) bool { return !isLetterOrDigit(r) }) && isDrawn(name) {
 		return masked
 	}
-	return text.String()
+	text := redaction{text: name}
+	text.hideGroups(userAndPassword(), passwordOption())
+	inCommand := text.hidden != nil
+	text.text = withoutPlainSigns(name)
+	text.hideGroups(labelledInName())
+	if aboutSecret || namesSecret(name) {
+		text.hideGroups(valueInName())
+	}
+	text.text = name
+	shown := text.String()
+	if shown == name || aboutSecret || inCommand || chosenByHand().MatchString(name) {
+		return shown
+	}
+	return shown + " #" + shortHash(name)
 }
 
 // hideGroups hides what the patterns capture.

@@ -59,3 +59,30 @@ func TestALogicalNameBringsNoSecretIntoASubject(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlainNameWithASecretsWordKeepsItsSubject(t *testing.T) {
+	for _, rule := range []string{"secret-rotation", "R"} {
+		for _, name := range []string{
+			"arn:aws:secretsmanager:eu-west-1:111122223333:secret:billing", "io.jsonwebtoken:jjwt-impl", "org.apache.turnkey:core", "jsonwebtoken:8.5.1",
+			"-[Cache setObject:forKey:cost:]", "Cache.set(_:forKey:cost:)", "def get(key: str)", "def get(key, default=None)",
+			"fn open(key: &[u8], password: &str)", "login(token: Optional[str] = None)",
+		} {
+			if got := resultWith(t, rule, "m", name, Options{}).Subject; got != "p t "+rule+" "+name {
+				t.Errorf("the subject is %q", got)
+			}
+		}
+	}
+}
+
+func TestAValueThatMayBeNoSecretIsHiddenAndStillPartsBugs(t *testing.T) {
+	for form, parts := range map[string]bool{
+		"Secret:%s": true, `get(key="%s")`: true, "row[key=%s]": true, `f(key: str, token: "%s")`: true,
+		"ENV DB_PASSWORD=%s": false, "RUN mysql -p%s": false, `f(key: str,password="%s")`: false, "f(password: %s2)": false,
+	} {
+		a := resultWith(t, "R", "m", fmt.Sprintf(form, "plum"), Options{}).Subject
+		b := resultWith(t, "R", "m", fmt.Sprintf(form, "pear"), Options{}).Subject
+		if strings.Contains(a, "plum") || (a != b) != parts {
+			t.Errorf("the subjects are %q and %q", a, b)
+		}
+	}
+}
