@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -9,7 +12,10 @@ import (
 )
 
 // evidenceFlags holds -e and --attach.
-type evidenceFlags struct{ pieces, files []string }
+type evidenceFlags struct {
+	pieces, files []string
+	streams       map[string]func() (client.Evidence, error) // by path
+}
 
 func (f *evidenceFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVarP(&f.pieces, "evidence", "e", nil, "URI, sha256:HEX or URI,sha256:HEX; may be repeated")
@@ -21,11 +27,26 @@ func (f *evidenceFlags) read() (evidence []client.Evidence, err error) {
 		evidence = append(evidence, parseEvidence(text))
 	}
 	for _, path := range f.files {
-		attachment, err := client.AttachFile(path)
+		attachment, err := f.attach(path)
 		if err != nil {
 			return nil, fmt.Errorf("--attach: %w", err)
 		}
 		evidence = append(evidence, attachment)
 	}
 	return evidence, nil
+}
+
+// attach reads a plain file as it is now. A pipe or an open descriptor gives its bytes only once, so its first answer is kept.
+func (f *evidenceFlags) attach(path string) (client.Evidence, error) {
+	if f.streams[path] == nil {
+		info, err := os.Stat(path)
+		if err != nil || info.Mode().IsRegular() && path != "/dev/stdin" && !strings.HasPrefix(path, "/dev/fd/") {
+			return client.AttachFile(path)
+		}
+		if f.streams == nil {
+			f.streams = map[string]func() (client.Evidence, error){}
+		}
+		f.streams[path] = sync.OnceValues(func() (client.Evidence, error) { return client.AttachFile(path) })
+	}
+	return f.streams[path]()
 }
