@@ -76,10 +76,7 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 		traces[i] = trace{piece: evidence[i].WithoutBytes(), shown: &s.shown}
 	}
 	if err = traces.follow(ctx, node, finding); err == nil {
-		err = traces.meetShown(ctx, node, finding)
-	}
-	if client.StatusCode(err) == http.StatusNotFound {
-		return "", nil
+		err = unlessUnknown(traces.meetShown(ctx, node, finding))
 	}
 	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {
 		return "", err
@@ -91,12 +88,22 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	return traces[0].source().Claim, nil
 }
 
+// unlessUnknown takes a finding that the node lacks for one with no claims.
+func unlessUnknown(err error) error {
+	if client.StatusCode(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
+}
+
 // traces has one for each piece of an observation's evidence.
 type traces []trace
 
 func (ts traces) follow(ctx context.Context, node *client.Client, finding string) (err error) {
 	for i := 0; i < len(ts) && err == nil; i++ {
-		err = ts[i].follow(ctx, node, finding)
+		if err = unlessUnknown(ts[i].follow(ctx, node, finding)); err == nil {
+			err = ts[i].recall(ctx, node, finding)
+		}
 	}
 	return err
 }
@@ -205,10 +212,10 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 			}
 		}
 	}
-	return t.recall(ctx, node, finding)
+	return nil
 }
 
-// recall meets a piece like t's that the agent was shown in a finding, if its claim has been withheld since.
+// recall meets a piece like t's that the agent was shown in a finding, if its claim has been withheld since, or the node has not accepted it.
 func (t *trace) recall(ctx context.Context, node *client.Client, finding string) error {
 	for _, piece := range []client.Evidence{{URI: hashOf(t.piece)}, {URI: t.piece.URI}} {
 		giver, ok := t.shown.giverOf(finding, piece.URI)
@@ -216,12 +223,13 @@ func (t *trace) recall(ctx context.Context, node *client.Client, finding string)
 			continue
 		}
 		c, err := node.Claim(ctx, giver.claim)
-		if code := client.StatusCode(err); err != nil && code != http.StatusNotFound && code != http.StatusGone {
+		code := client.StatusCode(err)
+		if err != nil && code != http.StatusNotFound && code != http.StatusGone {
 			return err
 		}
 		piece.SHA256 = giver.hash
-		if c.Withheld {
-			t.meet(client.GivenEvidence{Evidence: piece, Claim: c.ID, Origin: c.AssertedBy})
+		if c.Withheld || c.Status == client.Pending || code == http.StatusNotFound {
+			t.meet(client.GivenEvidence{Evidence: piece, Claim: giver.claim, Origin: giver.origin})
 		}
 	}
 	return nil

@@ -60,3 +60,37 @@ func TestTheGuardTakesTheEarliestGiverForTheAuthor(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGuardKnowsWhatItShowedOfAClaimThatTheNodeLacks(t *testing.T) {
+	const read, own = "s3://runs/ada/asan.log", "s3://runs/bo/asan.log"
+	for _, c := range []struct {
+		agent, uri string
+		claim      int // the status of the node's answer about it
+		refused    bool
+	}{
+		{"bo", read, http.StatusNotFound, true},
+		{"bo", read, http.StatusOK, true},
+		{"bo", read, http.StatusGone, false},
+		{"bo", own, http.StatusNotFound, false},
+		{"ada", read, http.StatusNotFound, false},
+	} {
+		routes := http.NewServeMux()
+		routes.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintf(w, `{"agent":%q}`, c.agent) })
+		routes.HandleFunc("/v1/claims/01-a", func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(c.claim)
+			if c.claim == http.StatusOK {
+				_, _ = fmt.Fprint(w, `{"id":"01-a","status":"pending"}`)
+			}
+		})
+		node := httptest.NewServer(routes)
+		s := server{node: client.New(node.URL, "token")}
+		seen := client.Claim{ID: "01-a", Kind: client.Observe, Agent: "ada"}
+		seen.Evidence = []client.Evidence{{URI: read}}
+		s.shown.add(claim.FindingOf("png", "bad", "").String(), show(seen, detailed))
+		err := s.guard(t.Context(), client.Request{Subject: "png", Verdict: "bad", Evidence: []client.Evidence{{URI: c.uri}}})
+		node.Close()
+		if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "parent 01-a") {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"sync"
 
@@ -9,14 +10,15 @@ import (
 )
 
 // shown remembers the evidence that answers have shown, by its digest. The node will not match a part of
-// a withheld claim's text, since any reader could then spell it out. But this agent has read it already.
+// a withheld claim's text, since any reader could then spell it out. Nor can it match a claim that it
+// lacks, as after a lost disk or behind a balancer. But this agent has read the claim already.
 type shown struct {
 	mu     sync.Mutex
 	givers recent[giver]
 }
 
-// A giver is the first claim that was shown with a piece of evidence, and the hash that it gave.
-type giver struct{ claim, hash string }
+// A giver is the earliest claim that was shown with a piece of evidence, whose statement that is, and the hash that it gave.
+type giver struct{ claim, origin, hash string }
 
 func shownKey(finding, text string) digest { return sha256.Sum256([]byte(finding + text)) }
 
@@ -34,16 +36,17 @@ func (s *shown) add(finding string, claims ...shownClaim) {
 			pieces = append(pieces, comparableForm(client.Evidence(e)))
 		}
 		for _, piece := range pieces {
+			g := giver{c.ID, cmp.Or(c.AssertedBy, c.Agent), piece.SHA256}
 			for _, finding := range findings {
-				s.note(shownKey(finding, piece.URI), giver{c.ID, piece.SHA256})
-				s.note(shownKey(finding, hashOf(piece)), giver{c.ID, piece.SHA256})
+				s.note(shownKey(finding, piece.URI), g)
+				s.note(shownKey(finding, hashOf(piece)), g)
 			}
 		}
 	}
 }
 
 func (s *shown) note(key digest, g giver) {
-	if first, ok := s.givers.get(key); ok {
+	if first, ok := s.givers.get(key); ok && first.claim <= g.claim {
 		g = first
 	}
 	s.givers.put(key, g)
