@@ -204,7 +204,8 @@ func (a *Admin) endNodes(ctx context.Context, sign func(string) ([]byte, error),
 		}
 	}
 	change, err := a.send(ctx, records...)
-	change.Warning = zonesWithout(registry.View(), names)
+	warnings := []string{zonesWithout(registry.View(), names), bundlesWithout(registry.View(), names)}
+	change.Warning = strings.Join(slices.DeleteFunc(warnings, func(w string) bool { return w == "" }), "; ")
 	return change, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/internal/identity"
 )
@@ -40,4 +41,14 @@ func checkPermanentStays(view *identity.View, names []string) error {
 		return errors.New("that would leave no permanent node, and the ephemeral ones could neither read nor publish; enrol and start another first")
 	}
 	return nil
+}
+
+// bundlesWithout warns of the ephemeral bundles that can no longer find the lab once some nodes have left.
+func bundlesWithout(view *identity.View, names []string) string {
+	stranded := view.StrandedWithout(names)
+	if len(stranded) == 0 {
+		return ""
+	}
+	return "the bundles of these ephemeral nodes know no permanent node that is left, so a new machine could not find the lab: " +
+		strings.Join(stranded, ", ") + "; make each again with `echomem enrol node NAME --replace`"
 }

@@ -54,15 +54,20 @@ func (k *NodeKey) Address(hostPort, host string) ([]byte, error) {
 	return k.address(statement{Address: hostPort, Host: host})
 }
 
-// JoiningAddress is Address for a node that takes over from an earlier one of its name, and has yet to catch up.
-func (k *NodeKey) JoiningAddress(hostPort, host string) ([]byte, error) {
-	return k.address(statement{Address: hostPort, Host: host, Joining: true})
+// AddressAfter is Address for a key that takes over from a node, and has yet to run. Its machine still has that node's release.
+func (k *NodeKey) AddressAfter(before Node, hostPort, host string, joining bool) ([]byte, error) {
+	return k.addressAs(statement{Address: hostPort, Host: host, Joining: joining, Release: before.Release, Level: uint16(before.Level)})
 }
 
 // address signs s as an address that is issued after s.Issued.
 func (k *NodeKey) address(s statement) ([]byte, error) {
+	s.Release, s.Level = release.Version(), release.Level
+	return k.addressAs(s)
+}
+
+func (k *NodeKey) addressAs(s statement) ([]byte, error) {
 	s.Lab, s.Kind, s.Issued, s.Enrolment = k.enrolment.Lab, address, issueAfter(s.Issued), k.Enrolment()
-	s.Release, s.Level, s.Zone = release.Version(), release.Level, k.Zone
+	s.Zone = k.Zone
 	return seal(s, k.Key)
 }
 
