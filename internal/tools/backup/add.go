@@ -123,7 +123,7 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 
 // settle brings a snapshot up to date. One that a drop had cut across could have a bug's witnesses without its resolve.
 func (r *run) settle(ctx context.Context, s *snapshot) error {
-	last := *s
+	last := s.clone()
 	for pass := 1; ; pass++ {
 		err := r.pass(ctx, s)
 		lags := (s.Root.Lacking > last.Root.Lacking || s.LacksRecords && !last.LacksRecords) && s.Node != last.Node && !r.behind
@@ -131,6 +131,9 @@ func (r *run) settle(ctx context.Context, s *snapshot) error {
 			return err
 		} else if lags && pause.For(ctx, firstRest<<(pass-1)) != nil {
 			return ctx.Err()
+		}
+		if !s.Steady && s.Root.Lacking > 0 { // the next pass could prove no expiry, and would keep the tear
+			*s = last.clone()
 		}
 	}
 }
@@ -149,7 +152,10 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	}
 	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
 	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
-	r.behind, r.proven = start.Lost || status.State != client.Ready, s.provenBy(start.Bookmarks)
+	r.behind = start.Lost || status.State != client.Ready
+	if r.proven, err = r.proves(ctx, s, start.Bookmarks); err != nil {
+		return err
+	}
 	r.lacksYoung.Store(false)
 	expected := r.fetched + int64(status.Claims) - int64(s.Root.Claims)
 	r.progress = func(done int64) { r.Progress(done, max(done, expected)) }
