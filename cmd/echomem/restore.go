@@ -22,15 +22,19 @@ func newRestoreCommand() *cobra.Command {
 			"same authority key. The node verifies every record and claim, and its peers then fetch\n" +
 			"them. Nothing is deleted, and restoring twice changes nothing. The lab answers no reads\n" +
 			"until all of it is in, and then does even if it had lost every disk. That needs --dir.\n" +
+			"If a restore stops midway, reads wait until it is run again or abandoned.\n" +
 			"A folder gives the claims of all its snapshots, and the policy then drops what it does\n" +
 			"not keep. A damaged file is named, and the rest is restored.",
 		Example:           "  echomem restore /backups/lab\n  gunzip < lab.jsonl.gz | echomem restore -",
-		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
 	}
 	latest := cmd.Flags().Bool("latest", false, "restore only the folder's newest snapshot")
+	abandon := cmd.Flags().Bool("abandon", false, "load nothing, and have the lab answer with the part that any unfinished restore has brought")
 	asOperator := operatorFlag(cmd, "if the node lacks any of the claims")
 	restore := func(s *session, args []string) error {
+		if *abandon {
+			return s.abandonRestores()
+		}
 		if info, err := os.Stat(args[0]); args[0] != "-" && err == nil && info.IsDir() || *latest {
 			return openBackups(s, args[0], "claims restored").restore(*latest)
 		}
@@ -45,7 +49,7 @@ func newRestoreCommand() *cobra.Command {
 			s.note("%s: line %d: %s", args[0], line, cause)
 		})
 		progress.Clear()
-		s.warnOfAgents(r)
+		s.warnOfRestore(r)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
@@ -56,6 +60,12 @@ func newRestoreCommand() *cobra.Command {
 		}
 		return err
 	}
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *abandon {
+			return arguments(0, 0)(cmd, args)
+		}
+		return arguments(1, 1)(cmd, args)
+	}
 	return withSession(cmd, func(s *session, args []string) error {
 		return asOperator(s, func() error { return restore(s, args) })
 	})
@@ -65,7 +75,19 @@ func (s *session) printRestored(r backup.Restored) {
 	s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
 }
 
-func (s *session) warnOfAgents(r backup.Restored) {
+func (s *session) abandonRestores() error {
+	hold, err := s.node.ReleaseReads(s.ctx, "")
+	if err != nil {
+		return err
+	}
+	return s.answer(hold, s.view(), func() { s.print("No restore holds back the lab's reads now.") })
+}
+
+func (s *session) warnOfRestore(r backup.Restored) {
+	if r.Held {
+		s.note("warning: a restore is unfinished, so the lab answers no reads. If it has stopped, run it again,\n" +
+			"or run `echomem restore --abandon` to go on with the part that came, in which fixed bugs may be open")
+	}
 	if len(r.Revoked) > 0 {
 		s.note("warning: the backup has these agents revoked, so their tokens in this lab have ended: %s. `echomem enrol agent` brings one back,\n"+
 			"and `echomem revoke agent` withdraws whatever it published here before the restore", strings.Join(r.Revoked, ", "))
@@ -89,7 +111,7 @@ func (b *backups) restore(latest bool) error {
 		err = fmt.Errorf("%w\n--latest leaves out the claims that had expired by the newest snapshot", err)
 	}
 	err = b.report(r, err, func() { b.printRestored(r.Restored) })
-	b.warnOfAgents(r.Restored)
+	b.warnOfRestore(r.Restored)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,8 @@ import (
 	"tallowreach.example/echomem/internal/manifest"
 )
 
-func (*fakeMesh) SetHold(context.Context, string, bool) {}
+func (*fakeMesh) PlaceHold(context.Context, string, manifest.Clocks) bool { return true }
+func (*fakeMesh) EndHold(context.Context, string) bool                    { return true }
 
 func (*fakeMesh) TakeBookmarks([]manifest.Bookmark) {}
 

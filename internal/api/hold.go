@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -10,7 +12,14 @@ import (
 )
 
 type holdParams struct {
-	Name string `query:"name" required:"true" maxLength:"64" doc:"The same each time that one backup is restored."`
+	Name     string `query:"name" required:"true" maxLength:"64" doc:"The same each time that one backup is restored."`
+	Earliest uint64 `query:"earliest" doc:"The earliest clock of the claims that are about to be brought."`
+	Latest   uint64 `query:"latest" doc:"Their latest. It defaults to the lab's time."`
+	OperatorParams
+}
+
+type releaseParams struct {
+	Name string `query:"name" maxLength:"64" doc:"That of the hold. With none, every unfinished restore is given up."`
 	OperatorParams
 }
 
@@ -22,16 +31,8 @@ type restoredSnapshotParams struct {
 
 // routeHolds serves what the operator says around a restore's claims.
 func (s *server) routeHolds(challenge string) {
-	setHold := func(held bool) func(*call, *holdParams) (client.Hold, error) {
-		return func(c *call, params *holdParams) (client.Hold, error) {
-			ctx, cancel := context.WithTimeout(c, spreadWait)
-			defer cancel()
-			s.Mesh.SetHold(ctx, params.Name, held)
-			return client.Hold{Held: s.Mesh.Status().Held}, nil
-		}
-	}
-	answer(s, route{id: "hold-reads", method: http.MethodPost, path: "/v1/restore/hold", summary: "Have the lab answer no reads for 30 s more"}, setHold(true))
-	answer(s, route{id: "release-reads", method: http.MethodDelete, path: "/v1/restore/hold", summary: "End that early"}, setHold(false))
+	answer(s, route{id: "hold-reads", method: http.MethodPost, path: "/v1/restore/hold", summary: "Have the lab answer no reads until a restore is whole"}, s.holdReads)
+	answer(s, route{id: "release-reads", method: http.MethodDelete, path: "/v1/restore/hold", summary: "Say that it is"}, s.releaseReads)
 	answer(s, route{
 		id: "restored-snapshot", method: http.MethodPost, path: "/v1/restore/bookmarks", summary: "Say that all of a snapshot has been restored",
 		takes: jsonOf[client.Included](s),
@@ -44,6 +45,29 @@ func (s *server) routeHolds(challenge string) {
 			return s.restoredSnapshot(c, series, included.Bookmarks)
 		})
 	})
+}
+
+// holdReads refuses a caller whose import would be refused, since the hold would outlast that.
+func (s *server) holdReads(c *call, params *holdParams) (client.Hold, error) {
+	if err := c.mustBePermanent(); err != nil {
+		return client.Hold{}, err
+	}
+	ctx, cancel := context.WithTimeout(c, spreadWait)
+	defer cancel()
+	return s.holdReply(s.Mesh.PlaceHold(ctx, params.Name, manifest.Clocks{Earliest: params.Earliest, Latest: cmp.Or(params.Latest, math.MaxUint64)}))
+}
+
+func (s *server) releaseReads(c *call, params *releaseParams) (client.Hold, error) {
+	ctx, cancel := context.WithTimeout(c, spreadWait)
+	defer cancel()
+	return s.holdReply(s.Mesh.EndHold(ctx, params.Name))
+}
+
+func (s *server) holdReply(saved bool) (client.Hold, error) {
+	if !saved {
+		return client.Hold{}, cmp.Or[error](s.Store.Writable(), refuse(client.ProblemUnavailable, "this node's disk has yet to take the restore's hold"))
+	}
+	return client.Hold{Held: s.Mesh.Status().Held}, nil
 }
 
 const maxIncludedBytes = 16 << 10

@@ -6,6 +6,7 @@ import (
 
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
+	"tallowreach.example/echomem/internal/mesh/holds"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -37,10 +38,33 @@ func (m *Mesh) PlaceBookmark(ctx context.Context, series uint64) (b manifest.Boo
 	return b
 }
 
-// SetHold is holds.Set. It returns once every node within reach knows, or ctx has ended.
-func (m *Mesh) SetHold(ctx context.Context, name string, held bool) {
-	m.input(func(now time.Duration) { m.machine.SetHold(now, name, held) })
-	m.await(ctx, func() bool { return m.machine.HoldSpread(name) })
+func holdsOf(s Store) holds.Config {
+	return holds.Config{
+		Held: s.Manifest().Record().Holds,
+		Save: func(known []manifest.Hold) error {
+			return s.Remember(func(r *manifest.Record) { r.Holds = known })
+		},
+	}
+}
+
+// PlaceHold is holds.Place. It returns once every node within reach knows or ctx has ended, and reports whether this disk has the hold.
+func (m *Mesh) PlaceHold(ctx context.Context, name string, brings manifest.Clocks) (saved bool) {
+	return m.changeHolds(ctx, name, func(t *holds.Table) bool { return t.Place(name, brings) })
+}
+
+// EndHold is holds.End, and returns likewise.
+func (m *Mesh) EndHold(ctx context.Context, name string) (saved bool) {
+	return m.changeHolds(ctx, name, func(t *holds.Table) bool { return t.End(name) })
+}
+
+func (m *Mesh) changeHolds(ctx context.Context, name string, change func(*holds.Table) (news bool)) (saved bool) {
+	news := false
+	m.input(func(now time.Duration) { news = change(m.machine.Holds(now)) })
+	m.await(ctx, func() bool {
+		saved = saved || m.machine.HoldsSaved()
+		return saved && (!news || m.machine.HoldSpread(name))
+	})
+	return saved
 }
 
 // await returns once the machine is in some state, or ctx or the mesh has ended. It is for calls that are rare.

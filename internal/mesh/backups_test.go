@@ -58,7 +58,7 @@ func TestANodeAnswersOnlyBeforeARestoreOrWithAllOfIt(t *testing.T) {
 	l.start(l.nodes...)
 	home, late := l.nodes[3], l.nodes[4]
 	late.stop()
-	home.mesh.SetHold(t.Context(), "a backup", true)
+	home.mesh.PlaceHold(t.Context(), "a backup", manifest.Clocks{})
 	wantNoPart := func(nodes ...*node) (held bool) {
 		for _, n := range nodes {
 			status := n.mesh.Status()
@@ -78,6 +78,6 @@ func TestANodeAnswersOnlyBeforeARestoreOrWithAllOfIt(t *testing.T) {
 	home.add(2900, 10)
 	ended, end := context.WithCancel(t.Context())
 	end()
-	home.mesh.SetHold(ended, "a backup", false)
+	home.mesh.EndHold(ended, "a backup")
 	l.eventually("released", func() bool { return !wantNoPart(l.nodes...) })
 }

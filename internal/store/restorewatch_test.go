@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	streams "tallowreach.example/echomem/internal/query/watch"
 )
@@ -18,16 +19,21 @@ func TestAWatchPassesOverOnlyTheFixedBugsOfARestore(t *testing.T) {
 		watch, err := s.Watch(q, "")
 		must(t, err)
 		eventsOf(t, watch)
+		// brief returns a bug's witness and its resolve, both later than a clock.
+		brief := func(subject string, after uint64) []*made {
+			seen := w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "exploitable", At: after + 1})
+			return []*made{seen, w.make(w.enrolments[1], claim.Claim{Kind: claim.Resolve, At: after + 2}, seen)}
+		}
 		old, from := w.observe(0, "old"), s.Head()
 		first := []*made{old, w.observe(0, "open"), w.link(0, "old", "other"), w.link(1, "old", "other"), w.link(2, "old", "other")}
-		second, live := []*made{w.resolve(1, old), w.resolve(1, fixed)}, w.observe(0, "live")
-		began := max(second[0].id.Clock(), first[2].id.Clock(), first[3].id.Clock(), first[4].id.Clock()) + 1
-		fix := w.resolve(1, live)
-		for fix.id.Clock() < began {
-			fix = w.resolve(1, live)
+		second := []*made{w.resolve(1, old), w.resolve(1, fixed)}
+		earliest, latest := old.id.Clock(), old.id.Clock()
+		for _, m := range slices.Concat(first, second) {
+			earliest, latest = min(earliest, m.id.Clock()), max(latest, m.id.Clock())
 		}
-		ingest(t, s, slices.Concat(first, []*made{live}, second, []*made{fix})...)
-		restored := []streams.Stretch{{From: from, To: s.Head(), Began: began}}
+		live := brief("live", latest)
+		ingest(t, s, slices.Concat(first, live[:1], second, live[1:], brief("healed", earliest-10))...)
+		restored := []streams.Stretch{{From: from, To: s.Head(), Earliest: earliest, Latest: latest}}
 
 		var told []string
 		for last := watch.Position(); ; { // each event's id must resume
@@ -40,7 +46,7 @@ func TestAWatchPassesOverOnlyTheFixedBugsOfARestore(t *testing.T) {
 			}
 			told, last = append(told, fmt.Sprint(events[0].Finding.Subject, " ", !events[0].Fell)), events[0].EventID
 		}
-		if want := []string{"open true", "live true", "fixed false", "live false"}; !slices.Equal(told, want) {
+		if want := []string{"open true", "live true", "fixed false", "live false", "healed true", "healed false"}; !slices.Equal(told, want) {
 			t.Errorf("joined: %t: it told %q, for %q", joined, told, want)
 		}
 	}

@@ -20,30 +20,22 @@ const (
 	// A node keeps the latest bookmark of each of the mostHeld newest series, and tells the mostTold newest. On a link that
 	// is under newFor old it tells them all, since the peer may have refilled.
 	mostHeld, mostTold, newFor = 64, 8, 30 * time.Second
-	// saveGap separates two saves, unless a caller waits for the second.
-	saveGap = time.Second
 	// A peer's bookmark that is dated further ahead than mostAhead is left for later, or it would outlast all others.
 	mostAhead = time.Hour
 )
 
 // Config is what a Table is made from.
-type Config struct {
-	// Held is what the disk has. Save flushes the store, and then replaces that.
-	Held []manifest.Bookmark
-	Save func([]manifest.Bookmark) error
-}
+type Config = links.Saved[manifest.Bookmark]
 
 // Table is one node's bookmarks.
 type Table struct {
 	links    *links.Table
 	now      func() time.Time
 	announce func()
-	save     func([]manifest.Bookmark) error
+	saver    *links.Saver[manifest.Bookmark]
 
 	// held has the newest first. It is shared, and so is replaced and never changed.
-	held, saved []manifest.Bookmark
-	saving      bool
-	saveAt      time.Duration
+	held []manifest.Bookmark
 	// toldSince has the time of the first heartbeat with over mostTold on each link.
 	toldSince map[*links.Link]time.Duration
 	series    uint64
@@ -55,7 +47,7 @@ type Table struct {
 
 // New returns a Table that dates its own by the lab's time, and calls announce when its heartbeats would say something new.
 func New(t *links.Table, c Config, now func() time.Time, announce func()) *Table {
-	return &Table{links: t, now: now, announce: announce, save: c.Save, held: c.Held, saved: c.Held, toldSince: map[*links.Link]time.Duration{}}
+	return &Table{links: t, now: now, announce: announce, saver: links.NewSaver(t, c), held: c.Held, toldSince: map[*links.Link]time.Duration{}}
 }
 
 // Held returns all that this node has.
@@ -92,16 +84,17 @@ func (t *Table) Place(series uint64) manifest.Bookmark {
 		t.series = t.links.Rand.Uint64() | 1
 	}
 	series, head := cmp.Or(series, t.series), t.links.Store.Head()
-	if series != t.own.Series || head != t.head || clockOf(t.now().Add(-saveGap)) >= t.own.At {
+	if series != t.own.Series || head != t.head || clockOf(t.now().Add(-links.SaveGap)) >= t.own.At {
 		t.own = manifest.Bookmark{Series: series, At: max(t.own.At+1, clockOf(t.now()))}
-		t.head, t.shared, t.saveAt = head, false, 0
+		t.head, t.shared = head, false
+		t.saver.Hurry()
 		t.take(t.own)
 	}
 	return t.own
 }
 
 // Kept reports whether this node's disk has the last bookmark that was placed here, and whether a peer has it.
-func (t *Table) Kept() (saved, shared bool) { return has(t.saved, t.own), t.shared }
+func (t *Table) Kept() (saved, shared bool) { return has(t.saver.Held, t.own), t.shared }
 
 // Synced takes those that a peer has told, once this node holds all that the peer then did.
 func (t *Table) Synced(told []manifest.Bookmark) {
@@ -122,19 +115,7 @@ func (t *Table) take(b manifest.Bookmark) {
 }
 
 // Advance starts a save, if one is due.
-func (t *Table) Advance() {
-	if t.saving || slices.Equal(t.held, t.saved) || !t.links.Due(t.saveAt) {
-		return
-	}
-	held := t.held
-	var err error
-	t.saving, t.saveAt = true, t.links.Now()+saveGap
-	t.links.Work(func() { err = t.save(held) }, func() {
-		if t.saving = false; err == nil {
-			t.saved = held
-		}
-	})
-}
+func (t *Table) Advance() { t.saver.Advance(t.held) }
 
 func has(some []manifest.Bookmark, b manifest.Bookmark) bool {
 	return slices.ContainsFunc(some, func(other manifest.Bookmark) bool { return other.Series == b.Series && other.At >= b.At })

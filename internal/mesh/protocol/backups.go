@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
+	"tallowreach.example/echomem/internal/mesh/holds"
 )
 
 // Bookmarks begins an input to that part.
@@ -23,11 +24,14 @@ func (m *Machine) labTime() time.Time {
 	return now
 }
 
-// SetHold is holds.Set.
-func (m *Machine) SetHold(now time.Duration, name string, held bool) {
+// Holds begins an input to that part.
+func (m *Machine) Holds(now time.Duration) *holds.Table {
 	m.observe(now)
-	m.holds.Set(name, held)
+	return m.holds
 }
+
+// HoldsSaved is holds.Saved.
+func (m *Machine) HoldsSaved() bool { return m.holds.Saved() }
 
 // HoldSpread reports whether all of this node's trees know how a named restore stands.
 func (m *Machine) HoldSpread(name string) bool { return m.holds.Spread(name, m.tree.Members()) }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/packing"
 	"tallowreach.example/echomem/internal/mesh/protocol"
@@ -77,6 +78,7 @@ type node struct {
 
 	// sealed is the clock before which it would refuse publishes, as its collector was last told.
 	sealed uint64
+	holds  []manifest.Hold
 }
 
 func (n *node) clock() time.Duration { return n.w.now + n.zero + n.gained() }
@@ -121,7 +123,7 @@ func (n *node) startAssuming(ready bool) {
 	n.packer = packing.NewPacker(func() int { return 1 })
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
-		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer, Cores: n.cores(),
+		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer, Cores: n.cores(), Holds: n.savedHolds(),
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
@@ -171,7 +173,7 @@ func (n *node) wipe() { n.replaceDisk(nil, protocol.State{}) }
 func (n *node) replaceDisk(log []int32, state protocol.State) {
 	n.kill()
 	lost := n.store
-	n.store, n.state = newStore(n, log), state
+	n.store, n.state, n.holds = newStore(n, log), state, nil
 	if n.peer.Ephemeral { // its disk was promised to nobody
 		return
 	}

@@ -1,20 +1,22 @@
 package wire
 
-import "time"
+import "tallowreach.example/echomem/internal/manifest"
 
-// Hold says that a restore is under way, or has lately Ended. That stands for as long as is Left.
+// Hold is the part of a manifest.Hold that is the same on every node.
 type Hold struct {
-	ID    uint64
-	Left  time.Duration
-	Ended bool
+	Name, Began uint64
+	Brings      manifest.Clocks
+	Ended       bool
 	// Heard has a bit for each node that is known to say the same.
 	Heard []byte
 }
 
 func (c *codec) holds(t tag, holds *[]Hold) {
-	list(c, t, holds, 11, func(h *Hold) {
-		c.uint64(bare, &h.ID)
-		c.duration(bare, &h.Left)
+	list(c, t, holds, 13, func(h *Hold) {
+		c.uint64(bare, &h.Name)
+		number(c, bare, &h.Began)
+		number(c, bare, &h.Brings.Earliest)
+		number(c, bare, &h.Brings.Latest)
 		c.flag(bare, &h.Ended)
 		c.bytes(bare, &h.Heard)
 	})

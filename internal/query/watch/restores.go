@@ -2,16 +2,18 @@ package watch
 
 import (
 	"cmp"
+	"slices"
 
 	"tallowreach.example/echomem/internal/query"
 )
 
 // A restore brings a fixed bug's old witnesses before its resolve, and the lab never stood between the two. So a watch passes over
-// what a finding does during a restore, if all of its claims are older than that, and it meets the threshold neither before nor after.
+// what a finding does during a restore, if the restore brought all that it gained, and it meets the threshold neither before nor after.
 // Any other is told in full, since a missed page is worse than a repeated one.
 
-// Stretch is the claims From one seq up To another, which came during a restore that began at a clock.
-type Stretch struct{ From, To, Began uint64 }
+// Stretch is the claims From one seq up To another, which came during a restore. Those that it brought have clocks from Earliest to Latest.
+// Restores that overlap have the same From and To.
+type Stretch struct{ From, To, Earliest, Latest uint64 }
 
 // SetRestored names those of the store.
 func (w *Watch) SetRestored(restored []Stretch) { w.restored = restored }
@@ -30,8 +32,8 @@ func (w *Watch) stretch(v *query.View) (s Stretch, found bool) {
 	return s, false
 }
 
-// A standing says whether a finding met the threshold among the claims below a seq, and the latest clock of those that bear on it.
-type standing func(end uint64) (met bool, latest uint64, err error)
+// A standing says whether a finding met the threshold among the claims below a seq, and sums up those that bear on it.
+type standing func(end uint64) (met bool, byNode map[string]query.Share, err error)
 
 // isHistory reports whether a finding's event is to be passed over.
 func (w *Watch) isHistory(v *query.View, finding uint64, at standing) (bool, error) {
@@ -39,30 +41,37 @@ func (w *Watch) isHistory(v *query.View, finding uint64, at standing) (bool, err
 	if !found {
 		return false, nil
 	}
-	met, latest, err := at(s.To)
+	var before map[string]query.Share
+	met, after, err := at(s.To)
 	if err == nil && !met && finding < s.From {
-		met, _, err = at(s.From)
+		met, before, err = at(s.From)
 	}
-	return !met && latest < s.Began, err
+	for node, share := range after {
+		brought := func(r Stretch) bool { return r.To == s.To && r.Earliest <= share.Latest && share.Latest <= r.Latest }
+		if share.Latest != before[node].Latest && !slices.ContainsFunc(w.restored, brought) {
+			return false, err
+		}
+	}
+	return !met, err
 }
 
 func (w *Watch) standingAlone(v *query.View, finding uint64) standing {
-	return func(end uint64) (bool, uint64, error) {
+	return func(end uint64) (bool, map[string]query.Share, error) {
 		stage, err := v.StageBefore(finding, end)
 		if err != nil {
-			return false, 0, err
+			return false, nil, err
 		}
 		f, err := v.Numbers(&stage, v.SignerTable, false)
 		version, versionErr := v.VersionAt(&stage, v.SignerTable)
-		return f.Meets(w.query.Threshold), version.Latest, cmp.Or(err, versionErr)
+		return f.Meets(w.query.Threshold), version.ByNode, cmp.Or(err, versionErr)
 	}
 }
 
 func (w *Watch) standingJoined(v *query.View, finding uint64) standing {
-	return func(end uint64) (bool, uint64, error) {
+	return func(end uint64) (bool, map[string]query.Share, error) {
 		side := v.JoiningAt(end, v.SignerTable)
 		f, err := w.standing(side, finding)
 		version, versionErr := side.Version(finding)
-		return f != nil, version.Latest, cmp.Or(err, versionErr)
+		return f != nil, version.ByNode, cmp.Or(err, versionErr)
 	}
 }

@@ -4,59 +4,73 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
-	"sync"
-	"time"
+	"strings"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pack/parcel"
-	"tallowreach.example/echomem/internal/pause"
 )
 
-// renewEvery is well within the time for which a lab keeps a hold.
-const renewEvery = 3 * time.Second
+// holdsLevel is the feature level of the first release whose nodes keep holds.
+const holdsLevel = 4
 
 // A hold keeps a lab from answering with half of a restore. It is placed only once there is a claim to bring.
 type hold struct {
 	node *client.Client
-	name string
-	// serving is set if the node answered reads as the restore began.
+	// names has the restore's own, and then those of any others that bring no more than it does.
+	names []string
+	// serving is set if the node answered reads as the restore began. unaware then names the nodes that would ignore the hold.
 	serving bool
-	// settled is set once claims may be sent, and sentAll once there are no more.
-	settled, sentAll bool
-
-	stop     context.CancelFunc // nil unless it has been placed
-	renewing sync.WaitGroup
+	unaware []string
+	// placed is set once the lab may have it, waived if the restore goes on without, and sentAll once there are no more claims.
+	placed, waived, sentAll bool
 }
 
-// place comes before each claim that the node lacks.
-func (h *hold) place(ctx context.Context) error {
-	if h.settled {
-		return nil
+// newHold must come before any record is restored, since those bring back a lost lab's nodes.
+func newHold(ctx context.Context, node *client.Client, start client.Status, names []string) (*hold, error) {
+	h := &hold{node: node, names: names, serving: start.State == client.Ready}
+	if !h.serving || start.FeatureLevel >= holdsLevel {
+		return h, nil
 	}
-	_, err := h.node.HoldReads(ctx, h.name)
+	roster, err := node.RosterHealth(ctx)
+	nodes := roster.Filled()
+	for _, n := range nodes {
+		if n.FeatureLevel < holdsLevel {
+			h.unaware = append(h.unaware, n.Name)
+		}
+	}
+	if len(h.unaware) == len(nodes) { // no upgrade has begun, so the lab restores as its own release does
+		h.unaware = nil
+	}
+	slices.Sort(h.unaware)
+	return h, err
+}
+
+// place comes before each request with claims that the node lacks, and is given the span of their clocks.
+func (h *hold) place(ctx context.Context, earliest, latest uint64) error {
+	if h.waived {
+		return nil
+	} else if len(h.unaware) > 0 {
+		return fmt.Errorf("no claim was restored: these nodes last ran a release that would answer with half of the restore: %s; "+
+			"upgrade each, or retire it if it is gone for good", strings.Join(h.unaware, ", "))
+	}
+	_, err := h.node.HoldReads(ctx, h.names[0], earliest, latest)
 	switch refused := client.TypeOf(err) == client.ProblemNotOperator; {
 	case refused && h.serving:
 		return fmt.Errorf("the lab is answering reads, and must hold them back until the restore is whole: %w", err)
 	case refused, client.StatusCode(err) == http.StatusNotFound: // the latter is from a node that is yet to be upgraded
-	case err != nil:
-		return err
-	default:
-		ctx, h.stop = context.WithCancel(context.WithoutCancel(ctx))
-		h.renewing.Go(func() {
-			for pause.For(ctx, renewEvery) == nil {
-				h.call(ctx, (*client.Client).HoldReads)
-			}
-		})
+		h.waived = true
+		return nil
 	}
-	h.settled = true
-	return nil
+	h.placed = h.placed || client.StatusCode(err)/100 != 4
+	return err
 }
 
-// placeFor is place if the node lacks the claim of any of an export's lines.
+// placeFor is place for the claims of an export's lines that the node lacks, if there are any.
 func (h *hold) placeFor(ctx context.Context, lines []byte) error {
-	if h.settled {
+	if h.waived {
 		return nil
 	}
 	var keys []parcel.Key
@@ -64,7 +78,7 @@ func (h *hold) placeFor(ctx context.Context, lines []byte) error {
 		if id, err := idIn(line); err == nil {
 			keys = append(keys, parcel.KeyOf(id))
 		} else if len(bytes.TrimSpace(line)) > 0 {
-			return h.place(ctx)
+			return h.place(ctx, 0, math.MaxInt64)
 		}
 	}
 	slices.SortFunc(keys, parcel.Key.Compare)
@@ -72,29 +86,31 @@ func (h *hold) placeFor(ctx context.Context, lines []byte) error {
 	if err != nil && client.StatusCode(err) != http.StatusNotFound {
 		return err
 	}
-	for i := range keys {
+	var lacking []parcel.Key
+	for i, key := range keys {
 		if !held.has(i) {
-			return h.place(ctx)
+			lacking = append(lacking, key)
 		}
 	}
-	return nil
+	if len(lacking) == 0 {
+		return nil
+	}
+	return h.place(ctx, lacking[0].Clock(), lacking[len(lacking)-1].Clock())
 }
 
-// release ends the hold, or an earlier try's, if the restore has sent all that it could.
-// Otherwise it lapses, which leaves time to run it again.
-func (h *hold) release(ctx context.Context) {
-	if h.stop != nil {
-		h.stop()
+// release ends the hold, or an earlier try's, if the restore has sent all that it could. It reports whether the lab is still held.
+func (h *hold) release(ctx context.Context) (held bool, err error) {
+	if !h.sentAll {
+		return h.placed, nil
 	}
-	h.renewing.Wait()
-	if h.sentAll {
-		h.call(ctx, (*client.Client).ReleaseReads)
+	for _, name := range h.names {
+		reply, err := h.node.ReleaseReads(ctx, name)
+		if !h.placed && (client.TypeOf(err) == client.ProblemNotOperator || client.StatusCode(err) == http.StatusNotFound) {
+			return false, nil
+		} else if err != nil {
+			return h.placed, err
+		}
+		held = reply.Held
 	}
-}
-
-// call is not cut short, or a renewal could arrive after the release.
-func (h *hold) call(ctx context.Context, set func(*client.Client, context.Context, string) (client.Hold, error)) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*renewEvery)
-	defer cancel()
-	_, _ = set(h.node, ctx, h.name) // the next renewal, or the lapse, makes up for a failure
+	return held, nil
 }

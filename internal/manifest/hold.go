@@ -1,0 +1,27 @@
+package manifest
+
+// Hold is what the lab knows of the latest restore of one backup. Package mesh/holds has the rules.
+type Hold struct {
+	// Name is a hash of the backup's. Began is the lab's time in microseconds, and later than that of any hold then known.
+	Name  uint64 `cbor:"1,keyasint"`
+	Began uint64 `cbor:"2,keyasint"`
+	// Brings spans the clocks of the claims that the lab lacked.
+	Brings Clocks `cbor:"3,keyasint"`
+	// Ended is set once this node has all of them.
+	Ended bool `cbor:"4,keyasint,omitempty"`
+	// From and To are the stretch of this node's log in which they came. To is unknown until it is Settled.
+	From    uint64 `cbor:"5,keyasint,omitempty"`
+	To      uint64 `cbor:"6,keyasint,omitempty"`
+	Settled bool   `cbor:"7,keyasint,omitempty"`
+}
+
+// Clocks is those from the Earliest to the Latest, both included.
+type Clocks struct {
+	Earliest uint64 `cbor:"1,keyasint"`
+	Latest   uint64 `cbor:"2,keyasint"`
+}
+
+// With returns the least span that has both.
+func (c Clocks) With(other Clocks) Clocks {
+	return Clocks{min(c.Earliest, other.Earliest), max(c.Latest, other.Latest)}
+}
