@@ -32,7 +32,7 @@ type restoredSnapshotParams struct {
 // routeHolds serves what the operator says around a restore's claims.
 func (s *server) routeHolds(challenge string) {
 	answer(s, route{id: "hold-reads", method: http.MethodPost, path: "/v1/restore/hold", summary: "Have the lab answer no reads until a restore is whole"}, s.holdReads)
-	answer(s, route{id: "release-reads", method: http.MethodDelete, path: "/v1/restore/hold", summary: "Say that it is"}, s.releaseReads)
+	answer(s, route{id: "release-reads", method: http.MethodDelete, path: "/v1/restore/hold", summary: "End the hold of a restore"}, s.releaseReads)
 	answer(s, route{
 		id: "restored-snapshot", method: http.MethodPost, path: "/v1/restore/bookmarks", summary: "Say that all of a snapshot has been restored",
 		takes: jsonOf[client.Included](s),

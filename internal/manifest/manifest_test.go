@@ -216,3 +216,14 @@ func BenchmarkNote(b *testing.B) {
 		m.Note(func(f *Flushed) { f.Log.Claims++ })
 	}
 }
+
+func TestAStoreInAFolderThatHasNeverRunIsDoubted(t *testing.T) {
+	m, fs := running(t)
+	m.Close()
+	must(t, fs.Remove("node/"+Name))
+	m = open(t, fs)
+	must(t, m.Begin(Store{Claims: 1}))
+	if n := m.Record().Node; n.Trusted || !n.Old || !errors.Is(m.Doubt(), ErrCopied) {
+		t.Errorf("trusted: %t, old: %t, with the doubt %v", n.Trusted, n.Old, m.Doubt())
+	}
+}

@@ -35,7 +35,7 @@ func newHold(ctx context.Context, node *client.Client, start client.Status, name
 		return h, nil
 	}
 	roster, err := node.RosterHealth(ctx)
-	nodes := roster.Filled()
+	nodes := slices.DeleteFunc(roster.Nodes, func(n client.Member) bool { return n.Health == client.Silent }) // a dead machine stops no restore
 	for _, n := range nodes {
 		if n.FeatureLevel < holdsLevel {
 			h.unaware = append(h.unaware, n.Name)
@@ -53,8 +53,8 @@ func (h *hold) place(ctx context.Context, earliest, latest uint64) error {
 	if h.waived {
 		return nil
 	} else if len(h.unaware) > 0 {
-		return fmt.Errorf("no claim was restored: these nodes last ran a release that would answer with half of the restore: %s; "+
-			"upgrade each, or retire it if it is gone for good", strings.Join(h.unaware, ", "))
+		return fmt.Errorf("no claim was restored: these nodes run a release that would answer with half of the restore: %s; "+
+			"upgrade each first", strings.Join(h.unaware, ", "))
 	}
 	_, err := h.node.HoldReads(ctx, h.names[0], earliest, latest)
 	switch refused := client.TypeOf(err) == client.ProblemNotOperator; {

@@ -1,0 +1,35 @@
+package backup
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"tallowreach.example/echomem/client"
+)
+
+func TestNoClaimIsRestoredWhileARunningNodeWouldIgnoreTheHold(t *testing.T) {
+	for name, c := range map[string]struct {
+		other   client.Member
+		state   client.State
+		refused bool
+	}{
+		"upgraded":            {client.Member{FeatureLevel: holdsLevel, Health: client.OK}, client.Ready, false},
+		"not upgraded":        {client.Member{FeatureLevel: holdsLevel - 1, Health: client.OK}, client.Ready, true},
+		"dead":                {client.Member{FeatureLevel: holdsLevel - 1, Health: client.Silent}, client.Ready, false},
+		"in a lab that waits": {client.Member{FeatureLevel: holdsLevel - 1, Health: client.Behind}, client.CatchingUp, false},
+	} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(map[string]any{"nodes": []client.Member{{FeatureLevel: holdsLevel, Health: client.OK}, c.other}})
+		}))
+		t.Cleanup(node.Close)
+		h, err := newHold(t.Context(), client.New(node.URL, "token"), client.Status{State: c.state, FeatureLevel: holdsLevel - 1}, []string{"a backup"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := h.place(t.Context(), 1, 2); (err != nil) != c.refused || h.placed == c.refused {
+			t.Errorf("beside a node that is %s: %v", name, err)
+		}
+	}
+}
