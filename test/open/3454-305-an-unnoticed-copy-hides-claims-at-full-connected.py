@@ -6,8 +6,7 @@ The process that is cut off acknowledges a claim, and a peer is asked for it.
 Right: a refusal of the publish, the claim, or less than full `connected`.
 Promise: "At 5/5 an answer, even a 404, reflects every `stored` and `local` that was given anywhere before `synced_at`."
 (docs/reference/api.md, which goes on to except these cases; docs/guarantees.md does not)
-Cause: Table.Probed in internal/mesh/health/duplicate.go takes a refused connection for the other process's end, and a process
-that has reached no peer since its start acknowledges claims all the same.
+Cause: a process that has reached no peer since its start acknowledges claims all the same. DOOR=reset holds.
 """
 
 import os
@@ -18,7 +17,7 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib
 from coverage_probe import *
 
 
-DOOR = os.environ.get("DOOR", "reset")
+DOOR = os.environ.get("DOOR", "boot")
 
 
 async def main(scratch: Path) -> str:
