@@ -51,3 +51,8 @@ and the records left the pool as soon as the node had reached the lab's. They st
 Now they leave under any policy that has not been loosened, and a drain waits while the pool has one that may have expired: `TestADrainDoesNotHandOverWhatDamageStrandedAndTheLabLetExpire`.
 
 The full node's drain was [shown and fixed later](../design/corners-that-had-no-test.md).
+
+## A drain waits for the absent node
+
+A drain refuses while the store has stranded records and the node has not met all the others since its loss. `TestADrainWaitsForTheNodeThatMayHaveADamagedAncestor` now shows that this is enough:
+the refusal names the node that has the ancestor's last copy, and after its return both holders have the descendant. Without the wait the drain succeeds at once.

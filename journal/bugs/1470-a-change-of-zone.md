@@ -21,3 +21,18 @@ Reading found a second way. A node that is installed again from its bundle annou
 It now answers that record in the same change that brings it.
 
 Tests: `TestANodeEntersAZoneOnlyOnceAnotherHasItsClaims`, which got 404 for its 201s before the fix, and `TestANodeThatStartsFromItsBundleIsNeverSeenInItsOldZone`.
+
+## Two attempts at the rest
+
+We built two rules that ask for a third copy, and simulated six nodes in three zones. The mover and zone C were cut off together, took 100 publishes on one node, and were destroyed.
+
+| A 201 needs | Lost, published on the mover | Lost, published in C | 201s of 100 with one zone down |
+| --- | --- | --- | --- |
+| A peer in another zone, as now | 100 | 100 | 100 |
+| Two peers, in different zones | 0 | 100 | 100 |
+| Two peers, in two other zones | 0 | 0 | 0 |
+
+The first does not fix it. The second breaks the promise that the other zones go on, and gives a lab of two zones no 201. Neither was kept.
+Any rule that gives a 201 in two zones has this fault, since the move comes after the answer, and the loss can come before any program runs.
+
+Its case is `test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py`.

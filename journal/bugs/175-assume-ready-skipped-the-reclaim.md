@@ -9,3 +9,10 @@ A node that is assumed ready on a disk that it did not trust now begins a reclai
 It cannot yet know whether it has run before, so a new node that is started so also asks each peer once, for nothing.
 
 Two more leads of that reading are unchecked. An imported pending claim that was signed on another node may not be copied again if its second copy is lost. A rekeying that keeps `data/` may bring back purged pending claims that peers still have.
+
+## An imported pending block had one disk
+
+That lead was true. An import pooled its blocks as mere copies, and the audit leaves a copy to its signer's node, which may never have had it or have lost it.
+An import now pools them as the node's own. Test: `TestAnImportedPendingBlockGetsASecondCopy`.
+
+**Cost.** Such a block keeps its old parents from expiring, as one that was published here does, and must be purged on its holder too. The import's answer still does not wait for the copy.

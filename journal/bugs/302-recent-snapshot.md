@@ -61,3 +61,25 @@ To allow for any number of images, all 800 machines would have to return after a
 ## Since then
 
 A start on ZFS counts as a reboot. Each epoch has a new manifest file, so a copy that is written over the folder shows unless it is from the minute before a crash. Test: `TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder`. See [the design](../design/counting-only-on-evidence.md).
+
+## A copy that is written over a crashed node's files
+
+The manifest now notes when `node.key` was last changed. No node writes that file, a copy over the folder does, and no program can set that time back.
+We had rejected the time of change because `chown -R` moves it. But it need not make the disk old: it makes it unproven, as a reboot does. A new key is exempt.
+
+Test: `TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder`, after a crash. **Cost:** the start after a `chown` or `chmod` of the key counts as a reboot, and the manifest has one more optional field.
+A copy that writes into the existing files and leaves the key alone, as `rsync --inplace` does, still shows nothing.
+
+## Several machines: two attempts
+
+Twenty simulated nodes lost power, and 19 came back.
+
+| Rule | Ready after two minutes | `connected` |
+| --- | --- | --- |
+| One rebooted machine may be an image, as now | 19 | 18 |
+| Each is left out of `connected` until it has met all | 19 | 0 |
+| None counts towards a majority | 0 | |
+
+The second rule still answers without the claims, and makes `connected` say nothing for as long as one machine is dead. The third stops the lab. Neither was kept.
+
+Its case is `test/open/302-two-machines-that-are-rolled-back-together-answer.py`.

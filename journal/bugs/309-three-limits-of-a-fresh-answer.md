@@ -41,3 +41,12 @@ Another newcomer's word is not enough, since two can be cut off together. Waitin
 Without the fix, `TestANewNodeTakesNoClaimsUntilTheLabKnowsOfIt` printed "got 202". `TestANewcomerIsUnknownUntilItReachesTheLab` has the two newcomers, and the refill.
 
 **Cost.** A node that has never caught up takes no claims if it has been cut off ever since it started. The fact is not saved, so that holds after a restart in its first refill too. No format changed.
+
+## `fresh=true` in a lab of two
+
+One node of two is over 45%, so it granted its own poll, and answered at "2 of 2" on a watermark from before its pause. A poll that only one node has seen now waits while that node covers another.
+So the answer either has the peer's claims or says "1 of 2".
+
+Test: `TestAFreshReadInALabOfTwoHearsFromAPeerThatItCounts`. **Cost:** for 4.3 s after its peer falls silent, a node's fresh reads wait, and those of the first 1.3 s get 503.
+
+A plain read is as before. Its case is `test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py`, whose control is the fresh read.

@@ -15,7 +15,20 @@ which goes on to except these cases; docs/guarantees.md does not)
 **Cause:** Table.Probed in internal/mesh/health/duplicate.go takes a refused connection for the other process's end, and a process that has reached no
 peer since its start acknowledges claims all the same.
 
-**Not fixed yet.** Left to try: tell a copy that takes over the folder's name by its inode. A copy that has never reached the lab looks like a
-restart.
+## The firewall: fixed
+
+The manifest now records that the folder was copied before its process was known to have ended. A refused connection does not rule that process out. `--moved` does, and the warning says so.
+
+Two promises could not both hold here: that a full answer has every acknowledged claim, and that the doubt ends once the other's address refuses. A firewall's reset and a closed port are the same bytes. We kept the first.
+
+**Test.** `TestACopyIsNotCoveredUntilItsOriginalIsRuledOut`, which follows the warning's advice, and `TestOnlyACopyOfAFolderThatHadNotStoppedRemembersThat`.
+
+**Cost.** A crashed node's folder that is copied to another address needs one start with `--moved`, even if the old machine is up. A folder that is no copy, or a copy of a stopped one, is as before. The manifest has one more optional field.
+
+## What is left
+
+- **The old folder boots, cut off.** It holds and hears just what a node does that restarts in a split, and its peers hold and hear what they do after any move. To refuse publishes there would stop every node that restarts in a split.
+- A refusal still ends the doubt once both processes have met, or if the copy is of a stopped folder whose node ran again. A firewall can hide a process then.
+- The folder's inode adds nothing. A copy by files already shows by its manifest's time of birth, and a cloned machine has the same inode.
 
 Its case is `test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py`.

@@ -2,4 +2,4 @@
 
 Found by a model that tested from outside. Both said that they were leaving, so the drain settled for one holder. A mending node now says so, and is waited for. The case holds.
 
-It has no Go test yet. [The design](../design/what-stored-and-drained-rest-on.md) has the rules and their costs.
+Test: `TestADrainWaitsForANodeThatIsMending`. [The design](../design/what-stored-and-drained-rest-on.md) has the rules and their costs.

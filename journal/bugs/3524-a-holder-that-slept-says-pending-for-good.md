@@ -4,4 +4,18 @@ Found by a model that tested from outside. A node held a pending claim's second 
 
 **Cause.** To its holder a stale copy looks like the last one of a claim whose parent is on an absent disk.
 
-**Still open.** To discard by age lost claims in [913](913-a-returning-holder-discards-the-last-copy.md). Left to try: ask the claim's own node, which needs a new message. Its word counts only if its disk has been whole since it signed the claim, since a reclaim can pass over a copy for want of room. This was not built.
+**Fix.** A store lists its own claims as they leave the pool for the log. Each audit asks the nodes of its copies from before the horizon, and a copy goes if its claim is on that list, is no longer held there, and has lapsed on both nodes.
+
+| Other option | What is against it |
+| --- | --- |
+| Discard by age | It lost claims in [913](913-a-returning-holder-discards-the-last-copy.md). |
+| Discard what the claim's node lacks, if its disk is whole | It cannot know that. An image from the last minute is trusted again, and the copy is then the last. A purge would also spread. |
+| Discard once no node has the parent | Some machine is always down. |
+
+Only the chosen one was built. The list is on the same disk as the pool, so a rollback takes both.
+
+**Tests.** `TestAHolderThatSleptDiscardsOnlyTheCopyOfWhatHasExpired`, `TestAStoreHasOutlivedOnlyWhatWaitedWasAcceptedAndExpired` and `TestOnlyAnOldCopyThatNothingYoungAwaitsIsDiscarded`. In the case all five nodes give 410.
+
+**Cost.** Two files of a few MiB that are never flushed, two new messages, and a visit at each audit while a pool has old copies. An earlier release is not asked.
+
+**What is left.** The copy stays until a purge if the claim's node has no such record: it has been wiped or retired, accepted the claim under an earlier release, or has accepted over 65,536 more after a wait. So does a copy of a retraction.

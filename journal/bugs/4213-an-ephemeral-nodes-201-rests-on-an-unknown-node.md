@@ -13,6 +13,7 @@ and the ephemeral node. That gives 201, and vanishes. The founder is lost, and i
 **Cause:** Request.gains (internal/mesh/copies/ephemeral.go) refuses a Joining node only as the first holder. The second needs only Apart, and
 Placement.Confirms is not asked. CONTROL lets the new node join before the split.
 
-**Not fixed yet.** Left to try: ask `Placement.Confirms` of the second holder too.
+**Fix.** The second holder may be joining only if no node that has joined is apart from the first. `Placement.AnyJoinedBeside` decides that for permanent and ephemeral nodes alike.
+`Placement.Confirms` would not have done, since it measures from the ephemeral node: beside an only founder, a newcomer would never have been the second.
 
-Its case is `test/open/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.py`.
+**Test.** `TestAnEphemeralNodesSecondCopyIsOnANodeThatTheLabKnows`. The case now gets 202.

@@ -14,6 +14,9 @@ drained (exit 0), retired and wiped. The holder's disk is then mounted afresh, a
 **Cause:** Store.ReadBack uses plain reads, as the sweep does: nothing has POSIX_FADV_DONTNEED or O_DIRECT. CONTROL drops that file from the page
 cache before the drain.
 
-**Not fixed yet.** Left to try: drop the file's pages from the cache before reading it back.
+**Fix.** The search begins by flushing both logs and having the kernel drop their pages. It now reads the dictionaries and the list of dropped records too, which it had taken from memory.
 
-Its case is `test/open/4215-a-drains-read-back-reads-only-the-page-cache.py`.
+**Test.** `TestAReadBackFindsDamageThatThePageCacheHides`. The case on a loop device holds.
+
+**Cost.** The only holder's next reads of its log come from the disk. Only Linux can drop the pages, and a cache beneath the kernel's, such as ZFS's or the drive's, is not reached.
+The hourly sweep still reads through the cache. It vouches for nothing, and would empty the cache of every node.

@@ -12,6 +12,9 @@ retraction.
 **Cause:** AgesFor hides from an earlier release the nodes that owe, but not those that mayOwe. That release passes the watermark on as trusted with
 no Unproven bit, and Table.Merge then clears entry.mayOwe. CONTROL upgrades all five.
 
-**Not fixed yet.** Left to try: hide the nodes that may owe from an earlier release too.
+**Fix.** Nodes that may owe are hidden from an earlier release too, while the rest are a majority. Hiding all or none would have been worse than before: with a machine dead and half of the lab rebooted,
+refilled nodes would have shown again. So if too few would be left, those that owe are still hidden alone.
 
-Its case is `test/open/4217-an-old-node-launders-a-rolled-back-nodes-debt.py`.
+**Test.** `TestAnEarlierReleaseIsNotToldToCountARebootedNode`. The case holds.
+
+**Cost.** While a node is down, nodes of an earlier release leave every rebooted, upgraded node out of `connected`. Where that would take their majority, they count them as before, and so do the nodes that hear of them only that way, until the upgrade ends.

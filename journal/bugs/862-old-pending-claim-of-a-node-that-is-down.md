@@ -20,3 +20,12 @@ The second form adopted only a retired node's. Its test, which wanted two holder
 
 **What is left.** A holder that was itself down can still discard the last copy: [913](913-a-returning-holder-discards-the-last-copy.md). By reading, a kept copy is on one disk while its node is away, and no cut spares its old parents.
 Its parents stay since [3525](3525-an-absent-nodes-pending-claim-loses-its-parent.md).
+
+## One live copy: fixed
+
+A holder's audit now takes in the copies of any node that has given no sign for 10 s, as it did those of a retired one, and begins as soon as one goes away. They stay mere copies, so 912 does not come back,
+and those that turn out stale, as in 911, end by [3524](3524-a-holder-that-slept-says-pending-for-good.md). The 10 s keep a restart from spreading a pool.
+
+Test: `TestAHolderCopiesThePendingClaimsOfANodeThatIsAway`, which then loses both first disks.
+
+**Cost.** A node with a pool reads it once more when another goes away. The copies take room in a few more pools, within their budgets, so a disk that has less room than its budget can fill, as in 910. A purge while their node is away must reach every holder within a minute.

@@ -40,6 +40,8 @@ What remains cannot be told from a restart by any rule, and the API's page says 
 is behind a firewall that resets; and a clone in the very same place. We thought of adding the folder's inode, to catch a file copy that takes over the name. Then every
 machine that is replaced from a backup under its own name needs an operator, and giving it the name already is the operator's word.
 
+Since [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md), a reset does not rule out the running process from which a folder was copied.
+
 A late copy is noticed within a second of the heal, which is now a test. With one tree that test took 67 s or failed, in two runs of three whose node was the root: an audit found
 the original's claim behind the copy's watermark, and the others shunned their uplink for a minute. Not blaming an uplink for an untrusted watermark brought that to 8 s. Two trees shun
 no uplink for an audit, so that rule was not kept.

@@ -49,7 +49,7 @@ On real processes with a frozen clock, the read that gave 404 now gives 503 with
 ## Limits
 
 - It is not linearizable. A 201 is on two disks, and 45% of a large lab need include neither. In a lab of three it always does.
-- In a lab of two, a node alone is over 45%.
+- In a lab of two, a node alone is over 45%. So it [also waits for a peer that it counts](../bugs/309-three-limits-of-a-fresh-answer.md).
 - It is no remedy for disks that were rolled back, which answer a poll like any others.
 - A node of 1a5a7f9 passes no poll on, so fresh reads can get 503 until a lab is upgraded. So they do with `--no-tree`.
 

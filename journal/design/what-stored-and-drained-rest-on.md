@@ -17,14 +17,11 @@ Several losses came from a word that rested on a copy which was not there. So we
 
 ## What the reading found
 
-- **A drain read no claim.** With two holders each can mend from the other. An only holder now reads back first, which costs one pass over its log. That may come from the page cache (4215).
-- **1341.** A drain left out an old claim whose damaged ancestor might be on an absent node. It now waits until the node has met all the others. No test shows this.
-- **175.** An imported pending block still has one disk. Adopting it at the import would put it in the audit. We have not built that.
+- **A drain read no claim.** With two holders each can mend from the other. An only holder now reads back first, which costs one pass over its log. It first empties the page cache of it (4215).
+- **1341.** A drain left out an old claim whose damaged ancestor might be on an absent node. It now waits until the node has met all the others.
+- **175.** An imported pending block had one disk. It is now the importing node's own, and so in its audit.
 
-These three we only argued, and built nothing for:
-
-- **K3.** The two roots hold each other's copies. With two copies some pair of disks is fatal to every 201, so another choice only moves the pair. It takes a third copy.
-- **1470.** A disk that is carried into the zone of its second copy is there before any program runs. It takes a drain first, or a third zone.
-- **1022.** Without zones a node cannot know a site. A 202 on every small side would not help in an even split, where both sides must go on.
+Three more we at first only argued to have no fix. For [K3](../bugs/K3-the-roots-hold-each-others-copies.md) that was wrong. The fixes that we built for
+[1470](../bugs/1470-a-change-of-zone.md) and [1022](../bugs/1022-without-zones-a-lost-site-takes-its-201s.md) failed.
 
 Topic: Spreading claims

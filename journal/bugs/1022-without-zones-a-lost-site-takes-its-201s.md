@@ -1,0 +1,20 @@
+# 1022. Without zones, a lost site takes its 201s
+
+Found by a model that tested from outside. A site that is cut off goes on giving 201 with both copies inside it. [Zones](../design/zones.md) fixed that for labs that name them.
+
+**Cause.** Without zones, nothing tells a node which machines can be lost together.
+
+**An attempt.** We built a rule that a node with no zone gives 202 while it reaches under 45% of the lab. Of 20 simulated nodes a site was cut off, took 200 publishes in 20 s, and was destroyed.
+
+| Nodes in the site | 201s lost now | With the rule |
+| --- | --- | --- |
+| 6 | 200 | 41 |
+| 10 | 200 | 200 |
+| 14 | 200 | 200 |
+
+The 41 are from the 4 s in which the site cannot yet know that it is cut off. With three nodes of five merely down, the other two gave no 201 of 200, though two disks are all that one promises.
+So the rule costs availability and makes no new promise true. It was not kept.
+
+**Still open.** To outlast any minority, each 201 would have to wait for a majority's flushes, and an even split would give none.
+
+Its case is `test/open/1022-without-zones-a-lost-site-takes-its-201s.py`.

@@ -1,0 +1,30 @@
+# K3. The two roots hold each other's second copies
+
+Found by a model that [killed both roots](../design/when-both-roots-fall-silent.md#a-201-that-the-survivors-lack) under load. The survivors lacked 201s after 22 of 32 kills.
+
+**Cause.** Every other node sends its claims to two keepers at once. A root has one, the other root, and both hold claims back until their next waves.
+We had argued that another choice only moves the fatal pair. That was wrong: the roots were the only pair whose claims were on no third node for so long.
+
+**Fix.** A node with one keeper names a spare as its *deputy*, sends its claims to both, and asks the deputy first.
+
+In the simulation both roots took 200 publishes each, and were killed at one instant:
+
+| Nodes | 201s that no survivor had | Now |
+| --- | --- | --- |
+| 3 | 17 | 0 |
+| 8 | 56 | 0 |
+| 30 | 40 | 0 |
+
+None of the 28 pairs in a lab of eight then lost any. Test: `TestBothRootsAreLostWithoutAny201`.
+
+**What failed.** The first form only preferred any spare to the keeper, and broke three tests.
+
+| What happened | Remedy |
+| --- | --- |
+| The root took turns between spares, and asked for 423 flushes in place of 320. | One deputy. |
+| It asked a node that was refilling, which pooled 176 claims in place of 25. | A deputy must have been covered since its link was made. |
+| The spare sent the root's claims back up the tree. | A flag in the Confirm says that they are spreading already. An earlier release ignores it. |
+
+**Cost.** A root sends its own claims once more, and the flush moves from the other root to the deputy. It is still one round trip and one flush.
+
+**What is left.** A root still asks the other if its deputy is 24 ms slower, is late or refuses, and about a claim that is pending. A 201 promises two disks, as before.
