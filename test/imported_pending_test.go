@@ -3,7 +3,6 @@
 package test
 
 import (
-	"net/http"
 	"testing"
 
 	"tallowreach.example/echomem/test/httpapi"
@@ -23,11 +22,11 @@ func TestAnImportedPendingBlockGetsASecondCopy(t *testing.T) {
 	l.Start(0, 1)
 	l.Found(0, "--again")
 	l.AwaitReady(0, 1)
-	l.Kill(0)
 	same(t, "the block", agentOf(t, l, 1, 0).importBlocks(block)[relay.ID], httpapi.Pending)
-	l.Start(0)
-	l.AwaitReady(0)
-	eventually(t, "a second copy", func() bool {
-		return a.try(http.MethodGet, "/v1/claims/"+relay.ID, nil, nil).Code == http.StatusAccepted
-	})
+	for range 3 { // the import offers one, and a wiped node asks for one
+		l.Await("a second copy", func(s httpapi.Status) bool { return s.Pending == 1 }, 0)
+		l.Kill(1)
+		l.MustRun(a.Client, "pending", "purge", "--dir", l.NodeDir(0), "--agent", a.name)
+		l.Start(1)
+	}
 }

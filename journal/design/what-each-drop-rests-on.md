@@ -24,6 +24,7 @@ A drop cannot be undone, and many losses came of one that rested on a guess. Thi
 | --- | --- | --- |
 | An old block in transit goes | `DropTransit` | Its stamp says that no node counts on this copy. The node then compares itself with its peers. |
 | An old copy is not accepted when its parents come | `Collector.expired` | The latest policy's cut has passed it, no pending claim was known to cite it, and it can change no kept count. Any error or link accepts it (3504). |
+| An old copy goes | `DiscardCopies` | Its own node lists it as accepted after a wait, and holds it no more. It has lapsed on both, and nothing younger waits for it. |
 | A stranded record leaves | `shedStranded` | The log still has it, and the manifest lists the ancestors that it waits for. |
 | A replayed block leaves | `replay.go` | The log has it as accepted. |
 | A purge | `PurgePending` | The operator's token. |
