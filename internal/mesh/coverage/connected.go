@@ -36,8 +36,8 @@ func (t *Table) connect(now time.Duration, v *Verdict) {
 	for rank := range t.entries {
 		e := &t.entries[rank]
 		reached, owes, mayOwe := e.covered(now), e.owes, e.mayOwe
-		if rank == t.roster.Rank { // until it is ready, its answers are marked as stale
-			reached, owes, mayOwe = v.Ready && !t.duplicated, t.owes, t.mayOwe
+		if rank == t.roster.Rank {
+			reached, owes, mayOwe = !t.duplicated, t.owes, t.mayOwe
 		}
 		switch {
 		case !reached || e.ephemeral:
@@ -50,6 +50,9 @@ func (t *Table) connect(now time.Duration, v *Verdict) {
 		}
 	}
 	v.Connected = v.Reached - owing - together
+	if !v.Ready && v.Reached > 0 && !t.roster.Self.Ephemeral { // its answers are marked as stale, and 1 then speaks only for its own log
+		v.Connected = max(v.Connected, 1)
+	}
 	if v.Connected == v.Roster && !t.inSyncSince(t.leftAt) {
 		v.Connected--
 	}

@@ -127,3 +127,11 @@ func TestAnEarlierReleaseIsNotToldToCountARebootedNode(t *testing.T) {
 		t.Errorf("with c refilled as well, so that only one can be spared, it covers %s", got)
 	}
 }
+
+func TestARefillingNodeDoesNotCountItselfBesideOthers(t *testing.T) {
+	n := newRefilled(t)
+	n.Distrust(n.now)
+	if v := n.syncWith("b", "c"); v.Ready || v.Connected != 2 || v.Reached != 3 {
+		t.Errorf("in sync with two: %+v", v)
+	}
+}
