@@ -22,6 +22,23 @@ func largeBody() string {
 	return base64.StdEncoding.EncodeToString(noise)
 }
 
+// awaitLogUnder waits until those files of a node's log that match a pattern have fewer than so many bytes.
+func awaitLogUnder(t *testing.T, l *lab.Lab, node int, pattern string, most int) {
+	t.Helper()
+	eventually(t, fmt.Sprint("a log of under ", most, " bytes"), func() bool {
+		var bytes int64
+		files, _ := filepath.Glob(filepath.Join(l.DataDir(node), "log", pattern))
+		for _, path := range files {
+			info, err := os.Stat(path)
+			if err != nil {
+				return false
+			}
+			bytes += info.Size()
+		}
+		return bytes < int64(most)
+	})
+}
+
 func TestAPackedLogIsReadVerifiedAndRepaired(t *testing.T) {
 	t.Parallel()
 	l := lab.New(t, lab.Plan{Nodes: 2})
@@ -38,17 +55,7 @@ func TestAPackedLogIsReadVerifiedAndRepaired(t *testing.T) {
 		files, _ := filepath.Glob(filepath.Join(l.DataDir(0), "log", pattern))
 		return files
 	}
-	eventually(t, "a log of a fifth of its text", func() bool {
-		var bytes int64
-		for _, path := range filesOf("*") {
-			info, err := os.Stat(path)
-			if err != nil {
-				return false
-			}
-			bytes += info.Size()
-		}
-		return bytes < 3000*2000/5
-	})
+	awaitLogUnder(t, l, 0, "*", 3000*2000/5)
 	awaitEverything(agentOf(t, l, 0, 0), want)
 	l.Kill(0)
 	l.Verify(0)

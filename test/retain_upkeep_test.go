@@ -81,7 +81,8 @@ func TestAPolicyReachesANodeWhoseDiskFilledWhileItWasIdle(t *testing.T) {
 				a.batchAs(httpapi.Stored, large...)
 				a.observeMany("young", 20)
 				awaitWhole(l)
-				l.Stop(0) // so that it has nothing left to write
+				awaitLogUnder(t, l, 0, "*.log", len(large)*len(large[0].Body)*4/5) // or packing would give room back
+				l.Stop(0)                                                          // so that it has nothing left to write
 				l.Start(0)
 				awaitWhole(l)
 				fill()
