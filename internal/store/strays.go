@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -27,6 +28,8 @@ type strays struct {
 	// gaps has the damage in which no held claim lies. What is salvaged from it, or fetched again, lies later in the log,
 	// so it goes with the first drop that takes anything later. Until then a disk's error has time to pass.
 	gaps []blocklog.Span
+	// unclaimed has those from before the last drop that this start's replay has put in the pool, though the store knew of none that was left out.
+	unclaimed map[claim.ID]blocklog.Span
 }
 
 // add covers one more span.
@@ -76,6 +79,36 @@ func (s *Store) recallStrays() {
 			s.strays.add(file.Span)
 		}
 	}
+	if r.Orphaned && !r.Lost && !r.LeftOut && len(r.Stranded) == 0 {
+		s.strays.unclaimed = map[claim.ID]blocklog.Span{}
+	}
+}
+
+// disownStrays comes after the replay, and before any block leaves the pool. If the store has lost nothing, an unclaimed stray was in
+// neither the index nor the pool. So if it is old, its claim has been dropped, by a release that took only the other record.
+func (s *Store) disownStrays(ctx context.Context) error {
+	all, lapsed, found := &s.strays, s.stranded.lapsed.Load(), &s.atOpen
+	unclaimed, gone := all.unclaimed, map[claim.ID]bool{}
+	all.unclaimed = nil
+	if lapsed == nil || s.Lost() || found.LacksInner || found.LacksOuter || found.PoolHasGap {
+		return nil
+	}
+	all.mu.Lock()
+	for id, span := range unclaimed {
+		if (*lapsed)(id.Clock()) {
+			gone[id], all.spare = true, append(all.spare, span)
+		}
+	}
+	slices.SortFunc(all.spare, func(a, b blocklog.Span) int { return cmp.Compare(a.From, b.From) })
+	all.mu.Unlock()
+	if len(gone) == 0 {
+		return nil
+	}
+	s.writer.betweenTurns(func(w *writer) { w.pool.Discard(gone) })
+	if err := s.compactPool(ctx); !errors.Is(err, ErrUnwritable) {
+		return err
+	}
+	return nil
 }
 
 // saveStrays comes before each commit of the index.
