@@ -41,6 +41,18 @@ func (d *Weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 		return 0, err
 	}
 	order := d.v.Order(&err)
+	g := d.giversAmong(pieces, order, &err)
+	var own lineage.Set
+	for _, p := range pieces {
+		if origin := d.OriginOf(p.claim); !own.Has(origin) && counts(int(p.claim)) && d.isOwn(&p, g.firstWith, order) {
+			own.Add(origin)
+		}
+	}
+	return own.Len(), err
+}
+
+// giversAmong returns the givers of the claims' pieces. The order leaves any error in *err.
+func (d *Weighing) giversAmong(pieces []piece, order counting.Order, err *error) givers {
 	earlier := func(i, j int32) bool { return order(&d.claims[i], &d.claims[j]) < 0 }
 	g := d.givers
 	if records := [2]uint64(d.statuses[1:]); g.first == nil || g.pieces > len(pieces) || g.records != records {
@@ -66,29 +78,28 @@ func (d *Weighing) countOwnEvidence(counts func(i int) bool) (int, error) {
 		}
 	}
 	g.pieces = len(pieces)
-	if err != nil {
+	if *err != nil {
 		d.givers = givers{} // it may have been told a wrong order
 	} else if g.pieces >= d.givers.pieces || g.records != d.givers.records {
 		d.givers = g
 	}
-	var own lineage.Set
-	for _, p := range pieces {
-		if origin := d.OriginOf(p.claim); !own.Has(origin) && counts(int(p.claim)) && d.isOwn(&p, g.firstWith, order) {
-			own.Add(origin)
-		}
-	}
-	return own.Len(), err
+	return g
 }
 
 // isOwn reports whether a piece's origin was the first to give it, given the first claim with each likeness that is repeated.
 func (d *Weighing) isOwn(p *piece, firstWith func(likeness) int32, order counting.Order) bool {
+	return d.OriginOf(d.giverOf(p, firstWith, order)) == d.OriginOf(p.claim)
+}
+
+// giverOf returns the first claim that gave a piece.
+func (d *Weighing) giverOf(p *piece, firstWith func(likeness) int32, order counting.Order) int32 {
 	giver := p.claim
 	p.eachSame(d.claims[p.claim].Run, func(l likeness) {
 		if other := firstWith(l); other != counting.None && order(&d.claims[other], &d.claims[giver]) < 0 {
 			giver = other
 		}
 	})
-	return d.OriginOf(giver) == d.OriginOf(p.claim)
+	return giver
 }
 
 // OwnEvidenceAt is ownEvidence for a finding at a stage.

@@ -95,3 +95,94 @@ func TestAnOldCopyIsAcceptedIfItsSubjectIsLinked(t *testing.T) {
 	settle(t, s)
 	w.holds(s, "a conclusion that a joined count needs", true, conclusion)
 }
+
+// A node that has been away spares its own witnesses, however old, and they must find the resolve.
+func TestATotalLeavesTheLatestFixedBugsTheirResolves(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	var resolves []*made
+	for _, subject := range numbered("fixed", 15) {
+		resolves = append(resolves, w.resolve(1, w.observe(0, subject)))
+	}
+	flaky := w.observe(0, "flaky")
+	for range 20 { // which take one place
+		w.resolve(1, flaky)
+	}
+	sweep := w.sweepPast()
+	sweep.Policy.Total = 32 * 10
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the latest", true, resolves[6:]...)
+	w.holds(s, "the rest", false, resolves[:6]...)
+}
+
+// One void can take all the later ones.
+func TestTheFirstResolveAfterAWitnessStays(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	var resolves []*made
+	for witness := range 2 {
+		seen := w.observe(witness, "fixed")
+		for range 5 {
+			resolves = append(resolves, w.resolve(2, seen))
+		}
+	}
+	sweep := w.sweepPast()
+	w.observe(3, "fixed")
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the first after each", true, resolves[0], resolves[5])
+	w.holds(s, "those between", false, resolves[1], resolves[4], resolves[6])
+}
+
+func (w *world) giving(by int, logs ...string) *made {
+	c := claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v"}
+	for _, log := range logs {
+		c.Evidence = append(c.Evidence, claim.Evidence{URI: "file:///" + log})
+	}
+	return w.make(w.enrolments[by], c)
+}
+
+func TestAClaimWhoseEvidenceAKeptOneOnlyRepeatsStays(t *testing.T) {
+	for _, when := range []string{"old", "young", "after the marking"} {
+		for _, far := range []bool{false, true} {
+			w := newWorld(t, 1, 4)
+			s := w.open(disktest.New())
+			w.giving(0, "a")
+			giver, beside, unshared := w.giving(0, "b"), w.giving(0, "c"), w.giving(0, "d")
+			w.giving(0, "e")
+			if when == "old" {
+				w.giving(1, "b")
+			}
+			sweep := sweepTo(w.now(), 4)
+			if far {
+				sweep.Far = sweep.Horizon
+			}
+			w.giving(2, "c", "its own")
+			if when == "young" {
+				w.giving(1, "b")
+			} else if when != "old" {
+				sweep.Meanwhile = func() { ingest(t, s, w.giving(1, "b")) }
+			}
+			ingest(t, s, w.claims...)
+			collect(t, s, sweep)
+			w.holds(s, "the giver, if the copier is "+when, true, giver)
+			w.holds(s, "those that no copier needs", false, beside, unshared)
+		}
+	}
+}
+
+// A void of the first and the last would otherwise leave the run to a copy.
+func TestEveryReportOfARunStaysWithItsFinding(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	var reports []*made
+	for range 5 {
+		reports = append(reports, w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v", Run: "job"}))
+	}
+	sweep := sweepTo(w.now(), 2)
+	w.giving(0)
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the reports", true, reports...)
+}

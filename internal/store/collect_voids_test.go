@@ -27,7 +27,12 @@ func TestAVoidKeepsItsClaimsWithKeysUnlessTheyAreAFlood(t *testing.T) {
 		w.void(imported[0].by.Origin, 0, w.now())
 		w.void(flood[0].by.Origin, 0, w.now())
 		s.SignersChanged()
-		w.equal("the collection", collect(t, s, sweepTo(w.now(), 2)), outcome{Dropped: most + 2, Kept: most})
+		sweep := sweepTo(w.now(), 2)
+		w.equal("with no total", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2*most + 1})
+		sweep.Policy.Total = 32 * (most + 1)
+		w.equal("under a large total", collect(t, s, sweep), outcome{Kept: 2*most + 1})
+		sweep.Policy.Total = 100
+		w.equal("under a small one", collect(t, s, sweep), outcome{Dropped: most + 1, Kept: most})
 		w.holds(s, "what was imported", true, imported...)
 
 		w.revoke(w.enrolments[0])

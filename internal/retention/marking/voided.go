@@ -12,10 +12,13 @@ import (
 // none: any that stayed would keep all the others of its finding. Only tests change it.
 var mostOfAVoid = 10_000
 
+func (f *Far) mostVoided() int { return max(mostOfAVoid, f.Voided) }
+
 // voided sorts old claims with a key by the voids that cover them. Only such a claim can tell a node that a new one repeats what was voided.
 type voided struct {
 	signerTable *counting.SignerTable
 	byVoid      map[originsVoid]covered
+	most        int
 }
 
 type originsVoid struct {
@@ -29,8 +32,8 @@ type covered struct {
 	kept   []uint64
 }
 
-func newVoided(signerTable *counting.SignerTable) voided {
-	return voided{signerTable, map[originsVoid]covered{}}
+func (m *Marking) newVoided(signerTable *counting.SignerTable) voided {
+	return voided{signerTable, map[originsVoid]covered{}, m.far.mostVoided()}
 }
 
 func (v voided) add(seq uint64, enrolment uint32, at uint64) {
@@ -38,7 +41,7 @@ func (v voided) add(seq uint64, enrolment uint32, at uint64) {
 		key := originsVoid{v.signerTable.Origin(enrolment), void}
 		c := v.byVoid[key]
 		c.claims++
-		if c.claims > mostOfAVoid {
+		if c.claims > v.most {
 			c.kept = nil
 		} else if !v.signerTable.Revoked(enrolment) {
 			c.kept = append(c.kept, seq)
@@ -50,10 +53,8 @@ func (v voided) add(seq uint64, enrolment uint32, at uint64) {
 // keepVoided keeps what the voids keep, once all the old claims with a key have been added.
 func (m *Marking) keepVoided(ctx context.Context, claims Claims, v voided) error {
 	for _, c := range v.byVoid {
-		for _, seq := range c.kept {
-			if err := m.Keep(claims, seq); err != nil {
-				return err
-			}
+		if err := m.keepAll(claims, c.kept); err != nil {
+			return err
 		}
 		if err := m.finishWork(ctx, claims); err != nil {
 			return err
@@ -64,7 +65,7 @@ func (m *Marking) keepVoided(ctx context.Context, claims Claims, v voided) error
 
 // applyLateVoids keeps what any voids keep that have come since the last were applied.
 func (m *Marking) applyLateVoids(ctx context.Context, claims Claims) error {
-	v := newVoided(claims.SignerTable())
+	v := m.newVoided(claims.SignerTable())
 	if v.signerTable.Applied() == m.withdrawals || m.keyed.Len() == 0 {
 		return nil
 	}
