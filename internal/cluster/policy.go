@@ -45,8 +45,18 @@ func (a *Admin) Retain(ctx context.Context, policy client.Retention) (Change, er
 }
 
 // Amend is Retain, but the unset fields keep the values of the lab's latest policy, even one that the node has missed.
+// It signs nothing if the lab is known to have that policy already, since each that is signed waits for its own grace.
 func (a *Admin) Amend(ctx context.Context, policy client.Retention, unset identity.Unset) (Change, error) {
+	repeats := func(r *identity.Registry) bool {
+		present := r.Policy()
+		return present.Expires() && !present.Now && unset&identity.SkipGrace == 0 && retentionOf(policy) == present.Retention
+	}
 	registry, err := a.records(ctx)
+	if err == nil && repeats(registry) && a.awaitMajority(ctx) == nil {
+		if current, err := a.records(ctx); err == nil && repeats(current) {
+			return a.send(ctx)
+		}
+	}
 	if err != nil {
 		return Change{}, err
 	}
@@ -57,11 +67,7 @@ func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy c
 	if err := CheckBound(policy.Bound, registry.View().Level()); err != nil {
 		return Change{}, err
 	}
-	present, given := registry.Policy(), identity.Retention{
-		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace,
-		KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
-		Bound:     identity.Bound{Total: uint64(policy.Total), Witnesses: uint32(min(uint64(policy.Witnesses), math.MaxUint32)), Reach: policy.Reach},
-	}
+	present, given := registry.Policy(), retentionOf(policy)
 	record, err := a.authority.Amend(present, given, unset)
 	if err != nil {
 		return Change{}, err
@@ -69,6 +75,14 @@ func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy c
 	change, err := a.send(ctx, record)
 	change.Loosened = given.Over(present.Retention, unset).KeepsMoreThan(present.Retention)
 	return change, err
+}
+
+func retentionOf(policy client.Retention) identity.Retention {
+	return identity.Retention{
+		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace,
+		KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
+		Bound:     identity.Bound{Total: uint64(policy.Total), Witnesses: uint32(min(uint64(policy.Witnesses), math.MaxUint32)), Reach: policy.Reach},
+	}
 }
 
 // majorityPatience outlasts the word of nodes that were cut off just before a policy was signed.
@@ -79,7 +93,7 @@ const majorityPatience = 20 * time.Second
 func (a *Admin) AwaitMajority(ctx context.Context) error {
 	if err := a.awaitMajority(ctx); err != nil {
 		return fmt.Errorf("the policy is signed and will spread, but is not known to hold: %w. "+
-			"Until over half of the nodes have it, they may drop by an earlier one; run this again through one of them", err)
+			"The nodes in reach follow it. Until over half of the nodes have it, they may drop by an earlier one; run this again through one of them", err)
 	}
 	return nil
 }

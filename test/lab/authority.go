@@ -69,8 +69,11 @@ func retainArguments(policy history.Policy) []string {
 }
 
 // renewPolicy signs the policy again through the first node from the given one that will take it. It allows nothing new, so it is not recorded.
+// The same policy would not be signed, so each has a grace that is longer by a nanosecond.
 func (l *Lab) renewPolicy(first int) {
 	for i := 0; l.RenewPolicy && i < len(l.Nodes); i++ {
+		l.policy = new(*l.policy) // the history has the last
+		l.policy.Grace++
 		ctx, cancel := context.WithTimeout(l.t.Context(), 2*time.Second)
 		err := l.command(ctx, l.Nodes[(first+i)%len(l.Nodes)].As(0), append(retainArguments(*l.policy), "--authority", filepath.Join(l.Dir, "authority.key"))...).Run()
 		cancel()
