@@ -126,7 +126,7 @@ func (l *Log) noteUse(d *pack.Dictionary) {
 	if id := l.dictionaries.expected.Load(); id != nil && *id == d.ID() {
 		l.dictionaries.expected.CompareAndSwap(id, nil)
 	}
-	if !l.used[d.ID()] && d.NewerThan(l.current.Load()) {
+	if !l.used[d.ID()] && d.NewerThan(l.current.Load()) && !l.isRetired(d.ID()) {
 		l.useDictionary(d)
 	}
 	l.used[d.ID()] = true
@@ -216,6 +216,7 @@ func (l *Log) littleUsed() map[pack.DictionaryID]bool {
 		for _, id := range s.packed.dictionaries {
 			use[id] += s.size.Load() / int64(len(s.packed.dictionaries))
 			little[id] = use[id] < leastUse && id != current.ID() && i < len(all)-2 // peers may still use one of the last files'
+			little[id] = little[id] || l.isRetired(id) && !l.isRetired(current.ID())
 		}
 	}
 	return little
@@ -241,7 +242,7 @@ func (l *Log) sweepDictionaries() error {
 	all, needed := l.dictionaries, l.neededDictionaries()
 	all.saving.Lock()
 	defer all.saving.Unlock()
-	if id := all.expected.Load(); id != nil {
+	if id := all.expected.Load(); id != nil && !l.isRetired(*id) {
 		needed = append(needed, *id)
 	}
 	all.mu.Lock()

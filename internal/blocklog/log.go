@@ -71,13 +71,16 @@ type Log struct {
 	copied     *dropped
 	dropsDoubt error
 
-	rewriting sync.Mutex // held for a Reclaim or a Pack; guards the next two
+	rewriting sync.Mutex // held for a Reclaim or a Pack; guards the next three
 	unsettled bool
+	sweptFor  *retired
 	lastTrial trialOutcome
 
 	packing      atomic.Bool
 	dictionaries *dictionaries
 	current      atomic.Pointer[pack.Dictionary] // to pack with
+	retiring     sync.Mutex                      // held to replace retired
+	retired      atomic.Pointer[retired]
 	// When current was last chosen the log had renewedAt bytes. So many plain ones have been packed here since, and appended.
 	renewedAt, packedSince, grownSince atomic.Int64
 	asked                              atomic.Bool // for current, since then

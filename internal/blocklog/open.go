@@ -46,6 +46,7 @@ func OpenToMend(fs disk.FS, dir string, segmentSize int64) (*Log, error) {
 		l.lastNumber = max(l.lastNumber, (all[len(all)-1].To - 1).segment())
 	}
 	l.packing.Store(slices.ContainsFunc(l.segments(), func(s *segment) bool { return s.packed != nil }))
+	l.loadRetired()
 	l.resumeDictionary()
 	return l, nil
 }

@@ -37,6 +37,8 @@ func (l *Log) Pack(ctx context.Context, pace Pace) (found bool, err error) {
 	all := l.segments()
 	if !l.packing.Load() || l.unsettled || len(all) == 0 {
 		return false, nil
+	} else if err := l.leaveRetired(ctx, pace); err != nil {
+		return false, err
 	}
 	s, room, err := l.loosest(pace)
 	switch {

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // Dictionary returns the one with an id, or nil if the store does not have it or cannot read it. It may read the disk.
@@ -57,6 +60,8 @@ type logPacker struct {
 	// The log has had head since a moment.
 	head  uint64
 	since time.Time
+	// retiredFor is how many claims had been dropped, and how many withheld, when retire last succeeded.
+	retiredFor [2]uint64
 }
 
 func (s *Store) packLog(ctx context.Context) {
@@ -84,6 +89,8 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 	s := p.store
 	if s.Writable() != nil || p.yields() {
 		return false, nil
+	} else if err := p.retire(); err != nil {
+		return false, err
 	}
 	pace := blocklog.Pace{Idle: p.idle(), Workers: p.workers, Widen: s.options.Widen}
 	switch asked := s.packingPutOff.Load(); {
@@ -99,6 +106,30 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 		}
 		return s.compactor.Owes() || p.behind() && (p.idle() || runtime.GOMAXPROCS(0) >= leastCoresToFork)
 	}), pace)
+}
+
+// retire has the log replace its dictionaries each time that a withheld claim has expired, since any of them may have its text.
+func (p *logPacker) retire() error {
+	s := p.store
+	withheld, _ := s.options.Signers.Withheld()
+	lapsed, now := s.stranded.lapsed.Load(), [2]uint64{s.log.Tally(), uint64(len(withheld))}
+	if now == p.retiredFor || lapsed == nil || !(*lapsed)(0) {
+		return nil
+	}
+	old := slices.DeleteFunc(slices.Clone(withheld), func(id claim.ID) bool { return !(*lapsed)(id.Clock()) })
+	settled := false
+	err := s.readLedger(func(l ledger.Reader) (err error) {
+		old, err = l.Missing(old)
+		settled = l.Dropped == now[0] // or the log would make the next one from claims that have gone
+		return err
+	})
+	if err != nil || !settled {
+		return err
+	}
+	if err = s.log.RetireDictionaries(uint64(len(old))); err == nil {
+		p.retiredFor = now
+	}
+	return err
 }
 
 func (p *logPacker) idle() bool {
