@@ -10,7 +10,7 @@ import (
 )
 
 type findingsParams struct {
-	Search     string `query:"q" maxLength:"1024" doc:"Words that the subject must hold, anywhere and in any letter case, but for up to four that spell the verdict. Brackets, commas, semicolons and double quotes part words. Four or more digits also match the start of a finding's id."`
+	Search     string `query:"q" maxLength:"1024" doc:"Words that must each be in the subject or the verdict, anywhere and in any letter case. Brackets, commas, semicolons and double quotes part words. Other quotes around a word, and a colon or stop after it, are ignored. Four or more digits also match the start of a finding's id."`
 	Subject    string `query:"subject" doc:"It is normalised as published text is, and finds older spellings too. A link is found by either of its subjects."`
 	Prefix     string `query:"prefix" doc:"The start of the subject."`
 	Verdict    string `query:"verdict"`

@@ -12,6 +12,6 @@ Found by a model that tested from outside. A search finds nothing if one of its 
 **Cause:** query/search/search.go, mayMatch, looks up the verdict's number by the folded words ("açik"), and the catalogue has it by the verdict as
 signed.
 
-**Not fixed yet.** Left to try: look verdicts up by their folded form on both sides.
+**Fix:** a search no longer looks verdicts up by number: see [3655](3655-a-search-leaves-out-near-matches.md).
 
-Its case is `test/open/3358-search-misses-a-turkish-or-greek-verdict.py`.
+**Test:** `TestASearchFindsItsWordsInTheSubjectOrTheVerdict`, which failed before.

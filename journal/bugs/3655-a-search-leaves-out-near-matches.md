@@ -6,8 +6,11 @@ Found by a model that tested from outside. A search silently leaves out a findin
 
 **Right:** each search finds its bug.
 
-**Cause:** a guess: internal/query/search wants each word in the subject as typed, and a verdict spelt in full.
+**Cause:** internal/query/search wants each word in the subject as typed, and a verdict spelt in full.
 
-**Not fixed yet.** Left to try: match words against a verdict's parts, and ignore punctuation at their ends.
+**Fix:** the catalogue has each finding's verdict after its subject, and a search looks for every word in that one text. The rule about runs of words
+that spell a verdict is gone. A word loses quotes around it and stops after it. The cost is a new version of the index, so each node rebuilds at its
+upgrade, and a verdict's length in each entry before compression. The other way was to read one finding for each verdict's number at each search. That
+needs no rebuild, but two verdicts can share a number, so it could still miss.
 
-Its case is `test/open/3655-a-search-leaves-out-near-matches.py`.
+**Test:** `TestASearchFindsItsWordsInTheSubjectOrTheVerdict`, which failed before.

@@ -12,7 +12,7 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// The catalogue lists the findings in order, each with its folded subject and a
+// The catalogue lists the findings in order, each with its folded subject and verdict, and a
 // number for its verdict.
 // It is cut into blocks, each known by the finding that it first started with. The
 // last block is in the State, and goes into the table when it is full.
@@ -46,6 +46,12 @@ func AppendFolded(b, text []byte) []byte {
 		b, i = utf8.AppendRune(b, unicode.ToLower(unicode.ToUpper(r))), i+size
 	}
 	return b
+}
+
+// AppendVerdict makes a folded subject into its finding's text in the catalogue.
+func AppendVerdict(folded []byte, verdict string) []byte {
+	const beforeVerdict = 0xfe // which no UTF-8 has
+	return AppendFolded(append(folded, beforeVerdict), appendFiled(make([]byte, 0, 64), verdict))
 }
 
 // foldedHash returns the hash of a text's folded form. It folds a piece at a time, and so allocates nothing.
