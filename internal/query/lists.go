@@ -68,20 +68,6 @@ func unnumbered(lists []list, key []byte) (n uint64, rest []byte, err error) {
 	return n, key[size:], nil
 }
 
-// concat lists one list after another.
-func concat(lists []list) list {
-	return func(from []byte, fn func([]byte, uint64) bool) (err error) {
-		var n uint64
-		if len(from) > 0 {
-			n, from, err = unnumbered(lists, from)
-		}
-		for more := true; more && err == nil && n < uint64(len(lists)); n, from = n+1, nil {
-			err = numbered(lists, n, from, func(key []byte, seq uint64) bool { more = fn(key, seq); return more })
-		}
-		return err
-	}
-}
-
 // findShortest returns whichever of some lists is clearly the shortest, or else the first. The first so many
 // are too dear to measure. It reads ever more of each of the others until one ends. A key costs far less than the finding behind it.
 func findShortest(lists []list, dear int) (choice uint64, err error) {

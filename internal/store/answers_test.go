@@ -400,6 +400,12 @@ func (w *world) checkList(s *Store, q ClaimQuery, claims []*made) {
 			break
 		}
 	}
+	for _, m := range claims {
+		later := got[slices.Index(got, m.id)+1:]
+		if !q.Pending && slices.ContainsFunc(m.Parents, func(parent claim.ID) bool { return slices.Contains(later, parent) }) {
+			w.t.Fatalf("%+v does not list %v after its parents", q, m.id)
+		}
+	}
 	slices.SortFunc(got, claim.ID.Compare)
 	slices.SortFunc(want, claim.ID.Compare)
 	w.equal("listed claims", got, want)

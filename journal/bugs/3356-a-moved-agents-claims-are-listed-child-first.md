@@ -12,6 +12,7 @@ child before its parent (docs/guarantees.md).
 
 **Cause:** query/claims.go, source, puts the lists of an agent's enrolments end to end, and does not merge them by seq.
 
-**Not fixed yet.** Left to try: merge the lists by their order of acceptance.
+**Fix:** the lists are merged by their order of acceptance, 1,024 at a time.
 
-Its case is `test/open/3356-a-moved-agents-claims-are-listed-child-first.py`.
+**Test:** `TestAnAgentWithTwoKeysIsListedInOrderOfAcceptance`, which failed before. The generated histories now check the order of every list of
+claims too.
