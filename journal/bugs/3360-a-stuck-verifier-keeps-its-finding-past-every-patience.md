@@ -14,6 +14,7 @@ runs out, one more agent is offered it." (docs/reference/api.md)
 **Cause:** query/next/search.go. Once Bob's offer has lapsed, his next call finds the finding free, and offer gives him a new one with a whole new
 patience. So whoever asks first after each lapse wins, and that is the agent that asks most often.
 
-**Not fixed yet.** Left to try: after a lapse, repeat the finding to its old holder without a new hold.
+**Fix:** a node remembers to whom it has left each finding. Such an agent may be given it again, but nobody waits for it a second time. To remember
+only the last would let two stuck agents take turns.
 
-Its case is `test/open/3360-a-stuck-verifier-keeps-its-finding-past-every-patience.py`.
+**Test:** `TestVerifiersThatKeepAskingAndNeverAnswerEachHaveOneTurn`, which failed before.

@@ -307,11 +307,15 @@ func (s *search) isDue(o option) bool {
 	return step == 0 || o.rank>>min(waited/step, mostDoublings) < o.need
 }
 
+// offer gives a candidate, and leaves it to the agent unless that has had its turn: one that is stuck would never let go.
 func (s *search) offer(c *candidate) error {
 	place := len(s.Findings)
 	given, err := s.give(c)
 	if given {
-		c.offeredAt, c.passedAt = s.now, 0
+		c.offeredAt = s.now
+	}
+	if given && !slices.Contains(c.holders, s.agent) {
+		c.holders, c.passedAt = append(c.holders, s.agent), 0
 		s.dealer.own.add(offer{Key: c.key, Agent: s.agent, At: s.now, Patience: s.patience, Place: uint8(min(place, math.MaxUint8)), finding: c.finding, filter: s.Filter})
 	}
 	return err
