@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"testing"
+	"time"
 )
 
 // subjectsAt returns the subjects of a page of findings, or the status of its refusal, and the path of the next page.
@@ -83,5 +84,21 @@ func TestAJoinedBugIsOfferedOnceAMembersConclusionFalls(t *testing.T) {
 		n.say(2, retract(crash.ID))
 		work, _ = n.subjectsAt("/v1/next?verdict=exploitable", "")
 		equal(t, "the work with one", work, "[a]")
+	})
+}
+
+func TestAJoinedListGivesABugOnceThoughAnOlderMemberComesBetweenPages(t *testing.T) {
+	withPagedNode(t, confirmed, func(n *pagedNode) {
+		a := n.see("bug a", 1, 2)
+		n.see("bug m", 1, 2)
+		n.join("bug a", "bug z")
+		const path = "/v1/findings?joined=true&prefix=bug"
+		first, next := n.subjectsAt(path+"&limit=1", "")
+		equal(t, "the first page", first, "[bug a]")
+		older := observe("bug z", "exploitable")
+		older.At = a.At.Add(-time.Minute)
+		n.say(3, older)
+		rest, _ := n.subjectsAt(path, next)
+		equal(t, "the rest", rest, "[bug m]")
 	})
 }

@@ -12,6 +12,6 @@ joined=true&prefix=bug&limit=1, which is "bug a". Heal the split, and read the o
 **Cause:** selection.measure (query/findings.go) uses the present groups for a finding accepted after the first page, and mayList passes any leader >=
 first.Claims, though other members of its group were there to be listed at the first page.
 
-**Not fixed yet.** Left to try: pass over a late leader if a member of its group could be listed at the first page.
+**Fix:** a finding that came after the first page is not listed if it has a group. Two late members could otherwise each lead on a page of their own.
 
-Its case is `test/open/4243-a-joined-list-by-prefix-gives-a-bug-twice.py`.
+**Test:** `TestAJoinedListGivesABugOnceThoughAnOlderMemberComesBetweenPages`, which failed before.
