@@ -11,6 +11,6 @@ Found by a model that tested from outside. `echomem watch` asks again thousands 
 **Cause:** Client.retry returns at once if the wait is longer than its patience, which is 3 s for a command, and watchOnce in cmd/echomem/watch.go
 calls Next again with no pause. It also writes a warning each time.
 
-**Not fixed yet.** Left to try: pause for the longer of 1 s and `Retry-After`, as the pager does.
+**Fix:** a watch with no file waits as the pager does, by the same function.
 
-Its case is `test/open/3552-a-watch-that-is-told-to-wait-floods-its-proxy.py`.
+**Test:** `TestAWatchWithNoFileWaitsAsLongAsItIsTold`, which failed before.

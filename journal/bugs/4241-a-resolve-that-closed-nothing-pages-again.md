@@ -12,7 +12,7 @@ running pager rightly says nothing. Later the pager is stopped, unrelated claims
 **Cause:** nextNews (tools/notify/news.go) now takes any resolved_at later than the last report's for a regression, even one from before every claim
 that it reported, and even one that came while it was in step with the watch, which would have told of a fall. Every start afresh reaches this.
 
-**Not fixed yet.** Left to try: tell a resolve that closed the bug from one that did not, which the pager cannot see after a fresh start. The rule is
-what fixed 3365, and a missed page is worse than a repeated one. It brings back [409](409-open-pager-pages-with-no-rise.md).
+**Fix:** a resolve that is all that has come since the report is no regression, since nothing can have reopened the bug. If sightings came too, the
+pager still cannot tell, and repeats the page: that is what is left of [409](409-open-pager-pages-with-no-rise.md).
 
-Its case is `test/open/4241-a-resolve-that-closed-nothing-pages-again.py`.
+**Test:** `TestAResolveThatClosedNothingAndCameAloneIsNoRegression`, which failed before.

@@ -13,6 +13,7 @@ that one, dated by a fix of ten minutes ago. The joined open count is 0. Two age
 **Cause:** cameWithMember (tools/notify/joined.go) takes a new member's resolve for an old one if its `at` is before the reported last_at. The recipe
 now dates a resolve by its fix, and sightings count by built_at, so that is the usual case. noteGroup then marks it as seen for good.
 
-**Not fixed yet.** Left to try: compare a new member's resolve with the time by which sightings count, and not with `last_at`.
+**Fix:** a new member's resolve is taken for an old one only if nobody has seen the bug since its report. The cost is a repeated page where an old
+resolve joins, and the bug is seen again, all while the pager has no place.
 
-Its case is `test/open/4242-a-moved-joined-pager-misses-a-regression.py`.
+**Test:** `TestAnUnseenRegressionPagesThoughItsResolveCameWithANewMember`, which failed before.
