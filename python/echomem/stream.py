@@ -46,12 +46,18 @@ class Stream(Generic[T]):
         self._leave_parent()
         with self._reading:
             while not self._closed.is_set():
+                position = self.last_event_id
                 try:
                     if data := self._next_data():
                         return parse(self._model, json.loads(data))
                 except Unreachable:
                     if not self._closed.is_set():
                         raise
+                except BaseException as error:  # such as a signal's: an event that it cut short comes again
+                    if not isinstance(error, TypeError | ValueError):  # one that is malformed does not
+                        self.last_event_id = position
+                    self._disconnect()
+                    raise
             self._disconnect()
         raise StopIteration
 

@@ -103,7 +103,7 @@ class Transport:
             clock = {"node_time": text} if (text := response.getheader("Echomem-Time")) else {}
             return _coverage(response) | clock | json.loads(reply)
         except ValueError as error:
-            if response.headers.get_content_type() == "application/json":
+            if response.headers.get_content_type() == "application/json" and reply.startswith(b"{"):
                 raise IncompleteRead(reply) from error  # a proxy may take a node's death for the reply's end
             raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 

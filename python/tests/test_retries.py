@@ -9,6 +9,7 @@ import time
 import unittest
 from datetime import UTC, datetime, timedelta
 from email.utils import formatdate
+from http.client import HTTPResponse
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest.mock import patch
 
@@ -21,15 +22,14 @@ RAW = "raw"
 
 
 class Scripted(unittest.TestCase):
-    def client(self, *script, behind=timedelta(), **options):
+    def client(self, *script, behind=timedelta(), health=b"HTTP/1.0 204 No Content\r\n\r\n", **options):
         script, self.seen = list(script), []
         seen = self.seen
 
         class Handler(BaseHTTPRequestHandler):
             def do_GET(self):
                 if self.path == "/healthz" and behind is None:
-                    self.send_response_only(204)
-                    self.end_headers()
+                    self.wfile.write(health)
                     return
                 if self.path == "/healthz":
                     self.send_response_only(200)
@@ -116,6 +116,12 @@ class Scripted(unittest.TestCase):
 
     def test_a_proxy_may_answer_for_the_health(self):
         self.assertEqual(self.client((202, LOCAL), behind=None, retry_for=0).observe("s", "v").id, "i")
+
+    def test_a_proxy_may_call_its_answer_for_the_health_json(self):
+        for body in b"OK", b"", b'"OK"', b"true":
+            health = b"HTTP/1.0 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%b"
+            client = self.client((202, LOCAL), behind=None, health=health % (len(body), body), retry_for=0)
+            self.assertEqual(client.observe("s", "v").id, "i")
 
     def test_retry_after_may_be_a_date(self):
         client = self.client(
@@ -257,6 +263,21 @@ class Scripted(unittest.TestCase):
         client = self.client((200, b'{"claims":[],"next":"a&b"}'), (200, b'{"claims":[%s]}' % LOCAL))
         self.assertEqual([claim.id for claim in client.claims()], ["i"])
         self.assertIn("after=a%26b", self.seen[1][0])
+
+    def test_an_event_that_a_signal_cuts_short_comes_again(self):
+        event = b'id: %d\ndata: {"id":"%b","count":1}\n\n'
+        events = (200, b"id: 0\n\n" + event % (1, b"a") + event % (2, b"b"))
+        readline = HTTPResponse.readline
+
+        def interrupted(response):
+            if (line := readline(response)).startswith(b"data"):
+                raise KeyboardInterrupt
+            return line
+
+        with self.client(events, events).feed() as feed:
+            with patch.object(HTTPResponse, "readline", interrupted), self.assertRaises(KeyboardInterrupt):
+                next(feed)
+            self.assertEqual(next(feed).id, "a")
 
     def test_a_stream_resumes_after_its_last_whole_event(self):
         a, b = b'id: 1\ndata: {"id":"a","count":1}\n', b'id: 2\ndata: {"id":"b","count":2}\n'
