@@ -22,6 +22,7 @@ type Explanation struct {
 	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
 	Similar        []Finding        `json:"similar" doc:"Findings whose subject differs only in letter case or old spelling, highest count first."`
 	Members        []Finding        `json:"members,omitempty" doc:"The findings that it is joined with, and itself, oldest first."`
+	JoinedRivals   []Finding        `json:"joined_rivals,omitempty" doc:"Findings with another verdict on the other subjects of its group, highest count first."`
 	Links          []Link           `json:"links,omitempty" doc:"The links that join its subject's group, and then those of its subject that do not hold yet."`
 	GroupTooLarge  bool             `json:"group_too_large,omitzero" doc:"Links connect more than 256 subjects, so none of them is joined."`
 	Alike          []Finding        `json:"alike,omitempty" doc:"Up to 10 findings with its verdict that are not joined with it, and whose subjects differ only in a line or a caller."`
@@ -42,11 +43,12 @@ type Testimony struct {
 	Evidence    []Evidence `json:"evidence"`
 	Confidence  *float64   `json:"confidence,omitempty"`
 	Run         string     `json:"run,omitempty"`
-	Method      string     `json:"method,omitempty"`
+	Method      string     `json:"method,omitempty" doc:"Among a finding's witnesses it is the method that the origin counts towards, which may be that of a later claim."`
 	BuiltAt     time.Time  `json:"built_at,omitzero"`
 	About       []string   `json:"about,omitempty"`
 	Retracted   bool       `json:"retracted,omitzero" doc:"Only beneath a claim, whose count keeps withdrawn roots."`
 	WithdrawnBy Withdrawal `json:"withdrawn_by,omitempty" enum:"retraction,void,roots"`
+	Copied      bool       `json:"copied,omitzero" doc:"Only beneath a claim: another origin reported its run first."`
 	Withheld    bool       `json:"withheld,omitzero"`
 }
 

@@ -31,6 +31,7 @@ type LineageNode struct {
 	Retracted   bool       `json:"retracted,omitempty"`
 	WithdrawnBy Withdrawal `json:"withdrawn_by,omitempty" enum:"retraction,void,roots"`
 	Run         string     `json:"run,omitempty"`
+	Copied      bool       `json:"copied,omitempty" doc:"It does not count in its finding, since another origin reported its run first."`
 	Withheld    bool       `json:"withheld,omitempty"`
 	Cut         bool       `json:"cut,omitempty" doc:"It rests on claims that were left out."`
 }

@@ -103,7 +103,7 @@ func TestMCPAnswersAreShortAndLeadToTheRest(t *testing.T) {
 			ann.callWithinLimit("compare", object{"a": last.ID, "b": relayed["id"]})
 			ann.callWithinLimit("claims", object{"on": last.ID})
 			ann.refused("explain", object{"id": last.ID, "after": "-1"}, "after")
-			ann.callWithinLimit("explain", object{"id": last.ID, "after": "60000"})
+			ann.refused("explain", object{"id": last.ID, "after": "60000.1"}, "without after")
 			if _, refusal := ann.try("search", object{"limit": strings.Repeat(filler, 9000)}); len(refusal) > 10_000 {
 				t.Errorf("a refusal has %d bytes", len(refusal))
 			}

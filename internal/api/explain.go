@@ -54,6 +54,7 @@ func (s *server) explain(c *call, found *explain.Explanation) (client.Explanatio
 		Echoes: found.Finding.Claims - found.Finding.Count,
 		Rivals: mapped(found.Rivals, findingOf), Similar: mapped(found.Similar, findingOf), View: c.view(),
 		Members: mapped(found.Members, findingOf), Links: mapped(found.Links, linkOf), GroupTooLarge: found.TooLarge, Alike: mapped(found.Alike, findingOf),
+		JoinedRivals: mapped(found.JoinedRivals, findingOf),
 	}
 	quoted := 0
 	for i := range found.Testimony {
@@ -85,8 +86,8 @@ func testimonyOf(held *query.Resolved) client.Testimony {
 	return client.Testimony{
 		Witness: client.Witness{Origin: c.Agent, ID: c.ID}, Kind: c.Kind, Node: held.Node, At: c.At,
 		Subject: c.Subject, Verdict: c.Verdict, Body: c.Body, Evidence: c.Evidence, Confidence: c.Confidence,
-		SameAs: c.SameAs,
-		Run:    c.Run, Method: c.Method, BuiltAt: c.BuiltAt, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
+		SameAs: c.SameAs, Copied: held.Why == query.Copied,
+		Run: c.Run, Method: c.Method, BuiltAt: c.BuiltAt, About: c.About, Retracted: c.Retracted, WithdrawnBy: c.WithdrawnBy, Withheld: c.Withheld,
 	}
 }
 

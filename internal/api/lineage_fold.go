@@ -161,5 +161,6 @@ func lineageNodeOf(c *query.Resolved) client.LineageNode {
 		ID: c.ID.String(), Kind: client.Kind(c.Kind.String()), Agent: c.Agent, At: timeOf(c.At),
 		Subject: strings.Clone(c.Subject), Summary: cmp.Or(strings.Clone(c.Verdict), fmt.Sprintf("%.200s", c.Body)), Count: c.Count,
 		Revoked: c.Revoked, Retracted: c.Retracted, WithdrawnBy: client.Withdrawal(c.WithdrawnBy), Run: strings.Clone(c.Run), Withheld: c.Withheld,
+		Copied: c.Why == query.Copied,
 	}
 }

@@ -40,3 +40,14 @@ func (r *Evaluation) countMethod(i int32, up bool) {
 		r.methods[method] = tick(r.methods[method], up, &r.numbers.Methods)
 	}
 }
+
+// LaterMethods returns the seq of the claim that gives each origin its method, where that is not its witness.
+func (r *Evaluation) LaterMethods() map[uint32]uint64 {
+	seqs := map[uint32]uint64{}
+	for number, o := range r.origins {
+		if o.method != None && o.method != o.witness {
+			seqs[number] = r.claims[o.method].Seq
+		}
+	}
+	return seqs
+}

@@ -77,7 +77,7 @@ func (o *oracle) evaluateAsOne(findings []*expectedFinding) {
 	apart := *o
 	apart.judged = maps.Clone(o.judged)
 	apart.count(all)
-	g.Numbers = all.Finding
+	g.Numbers, g.Claims = all.Finding, len(all.members)
 	g.Numbers.CitedWithdrawn = 0
 }
 

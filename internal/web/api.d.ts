@@ -46,7 +46,10 @@ interface Finding {
   withheld?: boolean;
   joined_count: number;
   joined_open_count: number;
-  group?: { findings: number; cited: number; nodes: number; methods: number; last_at?: string; resolved_by?: string };
+  group?: { findings: number } & Pick<
+    Finding,
+    "cited" | "nodes" | "methods" | "claims" | "last_at" | "resolved_at" | "resolved_by"
+  >;
   same_as?: string;
   holds?: boolean;
 }
@@ -141,6 +144,7 @@ interface Explanation {
   links?: Link[];
   group_too_large?: boolean;
   alike?: Finding[];
+  joined_rivals?: Finding[];
   witnesses: Testimony[];
   seen_since?: Testimony[];
   shared_evidence: (Evidence & { origins: string[] })[];
@@ -166,7 +170,6 @@ interface LineageNode {
   run?: string;
   withheld?: boolean;
   cut?: boolean;
-  /** Set by the page: another origin that is drawn reported this run earlier. */
   copied?: boolean;
   /** Set by the page: the observations that this one stands for, itself included. */
   group?: LineageNode[];

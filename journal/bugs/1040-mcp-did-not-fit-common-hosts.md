@@ -17,7 +17,7 @@ details may take 9,000. This was not checked against a real tokenizer. A host th
 
 - `search` asks the node again with a lower limit, since only the node can make the cursor.
 - `explain` shows one window of all its lists, and treats the claim's body as a list of 400-character parts. So one `after` pages through everything.
-  It is an offset: a witness that arrives or retracts between two pages can shift it.
+  It was a bare offset, which a witness that arrived or retracted between two pages could shift. [3562](3562-mcps-fetch-skips-files-after-a-retraction.md) has the fix.
 - The other tools halve their limits until they fit. A refusal is cut at 2,000 characters.
 
 Cutting the finished JSON in one place would be less code. But the guard must remember each URI exactly as it was shown, so answers are fitted first.

@@ -12,6 +12,8 @@ two of its pages.
 
 **Cause:** saveSome in internal/tools/mcp/fetch.go pages by offset, in a list from which withdrawn claims vanish.
 
-**Not fixed yet.** Left to try: make `next` the last claim's id and position.
+**Fix:** `next` has a hash of the keys of all that the earlier pages gave. If the list no longer starts with those, the call is refused, and says to
+begin again. `explain` has the same cursor ([1040](1040-mcp-did-not-fit-common-hosts.md)). The last item's id would not do there, since one cursor
+pages ten lists.
 
-Its case is `test/open/3562-mcps-fetch-skips-files-after-a-retraction.py`.
+**Test:** `TestMCPSkipsNothingWhenAListChangesBetweenPages`, which failed before.

@@ -8,6 +8,6 @@ Found by a model that tested from outside. The page says "not seen since" of a r
 
 **Cause:** resolution in internal/web/page/finding.js goes by the finding's own open count.
 
-**Not fixed yet.** Left to try: go by the group's open count, and name who has seen it since.
+**Fix:** the notice goes by the group's resolve and open count, and so does the mark in a list. Who has seen it since is listed beneath.
 
-Its case is `test/open/3650-the-page-says-that-a-joined-regression-was-not-seen.py`.
+**Test:** `TestAJoinedBugIsShownByItsWholeGroup`, in Chromium, which failed before.

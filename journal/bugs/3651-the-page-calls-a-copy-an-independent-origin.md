@@ -6,9 +6,9 @@ Found by a model that tested from outside. The page's lineage says "2 independen
 
 **Right:** the origins are not called independent.
 
-**Cause:** a guess: markCopies in internal/web/page compares the runs in the lineage, and lacks the claim that ties the log to its job.
+**Cause:** markCopies in internal/web/page compares the runs in the lineage, and lacks the claim that ties the log to its job.
 
-**Not fixed yet.** Left to try: take what is a copy from the node's own judgement. The page also marks as a copy a claim that has since become the
-witness.
+**Fix:** a lineage's nodes, and the witnesses beneath a claim, say whether the node calls them copies. MCP's `explain` made the same guess, and looked
+at one page of witnesses only. Neither says "independent" once a root with a run is withdrawn, since its copy is then no longer called one.
 
-Its case is `test/open/3651-the-page-calls-a-copy-an-independent-origin.py`.
+**Test:** `TestALineageTakesItsCopiesFromTheNode`, in Chromium, which failed before.

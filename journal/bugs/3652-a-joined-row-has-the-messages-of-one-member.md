@@ -9,6 +9,7 @@ member.
 
 **Cause:** withGroupNumbers in internal/web/page/findings.js takes the group's numbers, and those lack `claims`.
 
-**Not fixed yet.** Left to try: give the group's number of claims, and the rivals of all its members.
+**Fix:** `group` has `claims`, and an explanation has `joined_rivals`: the other verdicts on the group's other subjects. The page, `explain` and MCP
+show them, since all three left them out. That costs an explanation one scan for each joined subject.
 
-Its case is `test/open/3652-a-joined-row-has-the-messages-of-one-member.py`.
+**Test:** `TestAJoinedBugIsShownByItsWholeGroup`, in Chromium, which failed before.

@@ -9,6 +9,7 @@ retracted it.
 
 **Cause:** messageRow in internal/web/page/finding.js shows a claim's own count, which is of its origins whether they stand or not.
 
-**Not fixed yet.** Left to try: show no count for a withdrawn or copied message, and say who withdrew a relay's source.
+**Fix:** a message that is withdrawn, revoked or a copy shows no count, nor does its relay, which says "source retracted". A relay of a copy that is
+on another page of messages still shows its own count.
 
-Its case is `test/open/3653-the-page-gives-a-withdrawn-message-a-count.py`.
+**Test:** `TestAMessageThatDoesNotStandShowsNoCount`, in Chromium, which failed before.

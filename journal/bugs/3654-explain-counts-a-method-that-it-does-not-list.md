@@ -6,8 +6,9 @@ Found by a model that tested from outside. The page and `explain` say "2 methods
 
 **Right:** the witnesses show as many methods as the finding counts.
 
-**Cause:** a guess: a witness is shown by its first claim, but counted by the first method that it names.
+**Cause:** a witness is shown by its first claim, but counted by the first method that it names.
 
-**Not fixed yet.** Left to try: show each witness with the method that it is counted by.
+**Fix:** a finding's witness is shown with the method that its origin counts towards. That costs one more read for each witness that named its method
+late.
 
-Its case is `test/open/3654-explain-counts-a-method-that-it-does-not-list.py`.
+**Test:** `TestEachWitnessShowsTheMethodThatItCountsTowards`, which failed before.

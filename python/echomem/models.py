@@ -183,6 +183,7 @@ class Group:
     resolved_at: datetime | None = None
     resolved_by: str | None = None
     methods: int = 0
+    claims: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -267,6 +268,7 @@ class Testimony:
     method: str | None = None
     built_at: datetime | None = None
     same_as: str | None = None
+    copied: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -328,6 +330,8 @@ class Explanation(View):
     group_too_large: bool = False
     alike: tuple[Finding, ...] = ()
     """Findings that are not joined with it, and differ only in a line or a caller."""
+    joined_rivals: tuple[Finding, ...] = ()
+    """Findings with another verdict on the other subjects of its group."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,6 +3,7 @@ package explain
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ import (
 // Grouping says what a finding is joined with, by whom, and what it might be joined with.
 type Grouping struct {
 	Members []query.Finding // of its Group
+	// JoinedRivals is the findings with another verdict on the other subjects of the group, highest count first.
+	JoinedRivals []query.Finding
 	// Links is those that connect its subject's group, and then those of that subject which have witnesses and do not hold.
 	Links []Link
 	// TooLarge says that the group has more than counting.MostJoined subjects. Links then has only the subject's own.
@@ -49,7 +52,7 @@ func (e *Explanation) findGroup(v *query.View, limit int) error {
 	if e.TooLarge = group.TooMany; e.TooLarge {
 		group = &query.Connected{Subjects: []string{e.Finding.Subject}}
 	}
-	return cmp.Or(e.findMembers(v, limit), e.findLinks(v, group.Links, limit), e.findAlike(v, group.Subjects, limit))
+	return cmp.Or(e.findMembers(v, limit), e.findJoinedRivals(v, group.Subjects, limit), e.findLinks(v, group.Links, limit), e.findAlike(v, group.Subjects, limit))
 }
 
 // hasRoom counts some bytes, and reports whether they may still be quoted.
@@ -76,6 +79,25 @@ func (e *Explanation) findMembers(v *query.View, limit int) error {
 		e.Members = append(e.Members, f)
 	}
 	return nil
+}
+
+func (e *Explanation) findJoinedRivals(v *query.View, subjects []string, limit int) (err error) {
+	own, verdict, rivals := claim.NormalSubject(e.Finding.Subject), claim.NormalVerdict(e.Finding.Verdict), strongest{limit: limit}
+	matters := func(c *tally.CoveringEntry) bool { return c.BodyTag == 0 && rivals.mayTakeCoveringEntry(c) }
+	for i := 0; i < len(subjects) && err == nil; i++ {
+		if claim.NormalSubject(subjects[i]) == own {
+			continue
+		}
+		err = eachKin(v, subjects[i], math.MaxUint64, matters, func(k *kin) error {
+			err := v.Describe(&k.Finding, k.Number)
+			if err == nil && k.Subject == subjects[i] && k.Verdict != "" && claim.NormalVerdict(k.Verdict) != verdict {
+				rivals.add(k.Finding)
+			}
+			return err
+		})
+	}
+	e.JoinedRivals, e.More = rivals.list, e.More || rivals.cut != nil
+	return cmp.Or(err, v.JoinAll(e.JoinedRivals))
 }
 
 func (e *Explanation) findLinks(v *query.View, ofGroup []uint64, limit int) error {

@@ -19,8 +19,8 @@ type kin struct {
 	coveringEntry tally.CoveringEntry
 }
 
-// eachKin calls fn for every kin of a finding whose covering entry matters, or ends with the context's error.
-func (e *Explanation) eachKin(v *query.View, finding uint64, matters func(*tally.CoveringEntry) bool, fn func(*kin) error) (err error) {
+// eachKin calls fn for every kin on a subject, but for one finding, whose covering entry matters, or ends with the context's error.
+func eachKin(v *query.View, subject string, finding uint64, matters func(*tally.CoveringEntry) bool, fn func(*kin) error) (err error) {
 	const batch = 1000
 	read := 0
 	visit := v.Holding(func(other uint64) bool {
@@ -36,7 +36,7 @@ func (e *Explanation) eachKin(v *query.View, finding uint64, matters func(*tally
 		}
 		return err == nil
 	})
-	filed := tally.Filed(e.Finding.Subject)
+	filed := tally.Filed(subject)
 	listErr := v.Index.EachCoveringEntry(filed, math.MaxUint64, batch, nil, visit)
 	if listErr == nil && err == nil {
 		listErr = v.Index.EachCoveringEntryInOtherCase(v.Ctx, filed, batch, visit)
@@ -95,7 +95,7 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 	matters := func(c *tally.CoveringEntry) bool {
 		return c.BodyTag == 0 || c.BodyTag == body || rivals.mayTakeCoveringEntry(c)
 	}
-	err = e.eachKin(v, s.Number, matters, func(k *kin) error {
+	err = eachKin(v, own.Subject, s.Number, matters, func(k *kin) error {
 		heard, err := e.mayHaveWitness(v, k)
 		if err == nil && !heard && k.coveringEntry.Tag != tag && !rivals.mayTake(&k.Finding) {
 			return nil
@@ -142,6 +142,10 @@ func (e *Explanation) mayHaveWitness(v *query.View, k *kin) (bool, error) {
 }
 
 func (e *Explanation) hasWitness(origin string) bool {
-	_, found := slices.BinarySearchFunc(e.Witnesses, origin, func(w query.Witness, name string) int { return strings.Compare(w.Origin, name) })
+	_, found := e.placeOf(origin)
 	return found
+}
+
+func (e *Explanation) placeOf(origin string) (int, bool) {
+	return slices.BinarySearchFunc(e.Witnesses, origin, func(w query.Witness, name string) int { return strings.Compare(w.Origin, name) })
 }

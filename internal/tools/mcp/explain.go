@@ -1,12 +1,9 @@
 package mcp
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tallowreach.example/echomem/claim"
@@ -42,6 +39,8 @@ type explainAnswer struct {
 	Claims         []shownClaim     `json:"claims,omitempty" jsonschema:"For a finding without witnesses, claims that make the statement."`
 	Next           string           `json:"next,omitempty" jsonschema:"Pass it as after to get more of the lists, and of the claim's body and evidence."`
 	Lab            lab              `json:"lab"`
+
+	copies, unsure bool // see dependence
 }
 
 type sharedEvidence struct {
@@ -68,9 +67,9 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 	if err != nil {
 		return explainAnswer{}, err
 	}
-	from, err := strconv.ParseUint(cmp.Or(in.After, "0"), 10, 16)
+	from, err := parsePlace(in.After)
 	if err != nil {
-		return explainAnswer{}, errors.New("after: must be the next value of the page before")
+		return explainAnswer{}, err
 	}
 	r, err := s.read(ctx, in.staleInput)
 	if err != nil {
@@ -81,11 +80,16 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 		return explainAnswer{}, err
 	}
 	claims, err := claimsIfUnobserved(ctx, r, e)
+	var w *window
 	out := largestPage(func(size int, x extent) explainAnswer {
-		a := explainAnswerOf(e, &window{from: int(from), size: size}, x)
+		w = newWindow(from.passed, size)
+		a := explainAnswerOf(e, w, x)
 		a.Claims, a.Lab = showClaims(claims, x), r.lab()
 		return a
 	})
+	if w.from != from {
+		return explainAnswer{}, errMoved
+	}
 	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.SeenSince, out.Claims)...)
 	if out.Claim != nil {
 		s.shown.add(out.Finding, *out.Claim)
@@ -105,14 +109,31 @@ func largestPage(build func(size int, x extent) explainAnswer) explainAnswer {
 
 // A window is the items that a page shows of each of its lists. more is set once a list has gone on beyond it.
 type window struct {
-	from, size int
-	more       bool
+	from, to place
+	size     int
+	more     bool
 }
 
-func within[T any](w *window, items []T) []T {
-	w.more = w.more || len(items) > w.from+w.size
-	return first(items[min(w.from, len(items)):], w.size)
+func newWindow(passed uint32, size int) *window {
+	return &window{from: place{passed: passed}, to: place{passed: passed + uint32(size)}, size: size}
 }
+
+func within[T any](w *window, items []T, key func(T) string) []T {
+	before, through := first(items, int(w.from.passed)), first(items, int(w.from.passed)+w.size)
+	for i, item := range through {
+		if w.to.note(key(item)); i < len(before) {
+			w.from.note(key(item))
+		}
+	}
+	w.more = w.more || len(through) < len(items)
+	return through[len(before):]
+}
+
+func originOf(w client.Testimony) string { return w.Origin }
+
+func idOf(f client.Finding) string { return f.ID }
+
+func evidenceKey(e client.Evidence) string { return e.SHA256 + e.URI }
 
 // bodyPart is how many characters of the explained claim's body count as one item of a list.
 const bodyPart = 400
@@ -120,34 +141,34 @@ const bodyPart = 400
 // showPart shows the part of a claim's body and evidence that lies in a window.
 func showPart(c client.Claim, w *window, x extent) shownClaim {
 	parts := slices.Collect(slices.Chunk([]rune(c.Body), bodyPart))
-	c.Evidence, x.evidence, x.text = within(w, c.Evidence), w.size, x.name*claim.MaxURI/claim.MaxSubject
+	c.Evidence, x.evidence, x.text = within(w, c.Evidence, evidenceKey), w.size, x.name*claim.MaxURI/claim.MaxSubject
 	shown := show(c, x)
-	shown.Untrusted.Body = string(slices.Concat(within(w, parts)...))
+	shown.Untrusted.Body = string(slices.Concat(within(w, parts, func(part []rune) string { return string(part) })...))
 	return shown
 }
 
 func explainAnswerOf(e client.Explanation, w *window, x extent) explainAnswer {
-	e.Witnesses = within(w, e.Witnesses)
-	out := explainAnswer{tally: tallyOf(e, x), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(e.Witnesses, x)}
-	out.SeenSince = showWitnesses(within(w, e.SeenSince), x)
+	out := explainAnswer{tally: tallyOf(e, x), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(within(w, e.Witnesses, originOf), x)}
+	out.copies, out.unsure = dependence(e)
+	out.SeenSince = showWitnesses(within(w, e.SeenSince, originOf), x)
 	out.LeftOut = e.Count - len(out.Witnesses)
 	if e.Claim != nil {
 		out.Claim, out.ClaimCount = new(showPart(*e.Claim, w, x)), &e.Count
 	}
-	out.SharedEvidence = showFirst(within(w, e.SharedEvidence), w.size, func(s client.SharedEvidence) sharedEvidence {
+	out.SharedEvidence = showFirst(within(w, e.SharedEvidence, func(s client.SharedEvidence) string { return evidenceKey(s.Evidence) }), w.size, func(s client.SharedEvidence) sharedEvidence {
 		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence{terminal.Cut(s.URI, x.text), s.SHA256}}
 	})
-	out.Uncounted = showFirst(within(w, e.Uncounted), w.size, func(u client.Uncounted) uncounted {
+	out.Uncounted = showFirst(within(w, e.Uncounted, func(u client.Uncounted) string { return u.Origin }), w.size, func(u client.Uncounted) uncounted {
 		return uncounted{u.Witness, u.Reason, u.CopyOf, x.cut(statement{Body: terminal.Cut(u.Body, brief.text)})}
 	})
-	out.Changed = showFirst(within(w, e.Changed), w.size, func(c client.ChangedVerdict) changed {
+	out.Changed = showFirst(within(w, e.Changed, func(c client.ChangedVerdict) string { return c.Origin }), w.size, func(c client.ChangedVerdict) changed {
 		return changed{c.Witness, c.Finding, x.cut(statement{Verdict: c.Verdict})}
 	})
 	out.Similar = showFirst(e.Similar, brief.rivals, x.other)
 	out.grouping = groupingOf(e, w, x)
 	out.More = e.More || w.more || len(e.Similar) > brief.rivals
 	if w.more {
-		out.Next = strconv.Itoa(w.from + w.size)
+		out.Next = w.to.String()
 	}
 	return out
 }
@@ -160,10 +181,9 @@ func (a explainAnswer) headline() string {
 		}
 	}
 	if a.Claim != nil {
-		copies := shareRun(a.Witnesses)
-		say(copies || a.LeftOut > 0, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "observer"))
-		say(!copies && a.LeftOut == 0, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
-		say(copies, "Some of them reported the same run, so they are not independent.")
+		say(a.copies || a.unsure, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "observer"))
+		say(!a.copies && !a.unsure, "This claim rests on %s.", terminal.Plural(*a.ClaimCount, "independent observer"))
+		say(a.copies, "Some of them reported the same run as another agent, so they are not independent.")
 		say(a.Standing < *a.ClaimCount, "Of those, %d still stand: the others' observations were withdrawn.", a.Standing)
 		say(a.Claim.Retracted, "What it says has been withdrawn: %s.", a.Claim.WithdrawnBy.Meaning())
 		say(!a.Claim.Retracted && a.Claim.Why != "", "It does not stand: %s.", a.Claim.Why)
@@ -176,18 +196,19 @@ func (a explainAnswer) headline() string {
 	say(len(a.Changed) > 0, "Some witnesses have since given another verdict: see changed.")
 	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
 	say(a.GroupTooLarge, "It is not joined, since links connect more than %d subjects.", client.MaxJoined)
+	say(len(a.JoinedRivals) > 0, "The same bug has other verdicts under joined subjects: see joined_rivals.")
 	say(len(a.Alike) > 0, "Other findings differ only in a line or a caller: see alike.")
 	say(a.Next != "", "The lists, or the claim's body or evidence, go on: pass next as after.")
 	return strings.Join(text, " ") + a.Lab.warning()
 }
 
-func shareRun(witnesses []shownClaim) bool {
+// dependence reports whether some witnesses are known to repeat a run, and whether that cannot be told of them all.
+// Once a run's first report is withdrawn, its copy is no longer called one.
+func dependence(e client.Explanation) (copies, unsure bool) {
 	seen := map[string]bool{}
-	for _, w := range witnesses {
-		if run := w.Untrusted.Run; run != "" && seen[run] {
-			return true
-		}
-		seen[w.Untrusted.Run] = true
+	for _, w := range e.Witnesses {
+		copies, unsure = copies || w.Copied || seen[w.Run], unsure || w.Retracted && w.Run != ""
+		seen[w.Run] = w.Run != ""
 	}
-	return false
+	return copies, unsure || len(e.Witnesses) < e.Count
 }

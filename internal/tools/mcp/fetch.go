@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strconv"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pasted"
@@ -46,9 +45,9 @@ func (s *server) fetch(ctx context.Context, in fetchInput) (out fetchAnswer, err
 	if err != nil {
 		return out, fmt.Errorf("id: %w", err)
 	}
-	from, err := strconv.Atoi("0" + in.After)
+	from, err := parsePlace(in.After)
 	if err != nil {
-		return out, errors.New("after: must be the next value of the call before")
+		return out, err
 	}
 	node, err := s.read(ctx, in.staleInput)
 	if err != nil {
@@ -63,21 +62,20 @@ func (s *server) fetch(ctx context.Context, in fetchInput) (out fetchAnswer, err
 	return out, err
 }
 
-// saveSome passes over so many attachments, and writes the next few into a folder.
-func (w workspace) saveSome(attachments iter.Seq2[client.Attachment, error], from int, dir string) (out fetchAnswer, err error) {
+// saveSome passes over the attachments before a place, and writes the next few into a folder.
+func (w workspace) saveSome(attachments iter.Seq2[client.Attachment, error], from place, dir string) (out fetchAnswer, err error) {
 	out.Files = []fetchedFile{}
-	seen := 0
+	var at place
+	reached := at == from
 	for a, err := range attachments {
-		if err != nil && !errors.Is(err, client.ErrBadAttachment) {
-			return out, err
-		}
-		seen++
 		switch {
-		case seen <= from:
+		case err != nil && !errors.Is(err, client.ErrBadAttachment):
+			return out, err
+		case !reached:
 		case err != nil:
 			out.Bad++
 		case len(out.Files) == filesAtOnce:
-			out.Next = strconv.Itoa(seen - 1)
+			out.Next = at.String()
 			return out, nil
 		default:
 			file := fetchedFile{Claim: a.Claim, Size: len(a.Data), SHA256: a.SHA256}
@@ -86,6 +84,12 @@ func (w workspace) saveSome(attachments iter.Seq2[client.Attachment, error], fro
 			}
 			out.Files = append(out.Files, file)
 		}
+		at.passed++
+		at.note(a.SHA256)
+		reached = reached || at == from
+	}
+	if !reached {
+		return out, errMoved
 	}
 	return out, nil
 }

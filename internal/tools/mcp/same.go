@@ -56,6 +56,7 @@ func (s *server) subjectOf(ctx context.Context, field, text string) (string, err
 // grouping is the part of an explanation that is about links.
 type grouping struct {
 	Members       []rival     `json:"members,omitempty" jsonschema:"The findings that are joined as one bug, oldest first."`
+	JoinedRivals  []rival     `json:"joined_rivals,omitempty" jsonschema:"Other verdicts on the subjects that it is joined with."`
 	Links         []shownLink `json:"links,omitempty" jsonschema:"Who says which subjects are one bug."`
 	GroupTooLarge bool        `json:"group_too_large,omitempty" jsonschema:"Links connect more than 256 subjects, so none is joined."`
 	Alike         []rival     `json:"alike,omitempty" jsonschema:"Findings that differ only in a line or a caller, and are not joined. They may be other bugs."`
@@ -74,8 +75,9 @@ func (x extent) other(f client.Finding) rival {
 
 func groupingOf(e client.Explanation, w *window, x extent) grouping {
 	return grouping{
-		Members: showFirst(within(w, e.Members), w.size, x.other), Alike: showFirst(within(w, e.Alike), w.size, x.other), GroupTooLarge: e.GroupTooLarge,
-		Links: showFirst(within(w, e.Links), w.size, func(l client.Link) shownLink {
+		Members: showFirst(within(w, e.Members, idOf), w.size, x.other), Alike: showFirst(within(w, e.Alike, idOf), w.size, x.other), GroupTooLarge: e.GroupTooLarge,
+		JoinedRivals: showFirst(within(w, e.JoinedRivals, idOf), w.size, x.other),
+		Links: showFirst(within(w, e.Links, func(l client.Link) string { return l.ID }), w.size, func(l client.Link) shownLink {
 			by := showFirst(l.By, len(l.By), func(j client.Joiner) string { return j.Origin })
 			return shownLink{l.ID, l.Holds, by, x.cut(statement{Subject: terminal.Cut(l.Subject, brief.text), SameAs: terminal.Cut(l.SameAs, brief.text)})}
 		}),

@@ -8,19 +8,10 @@ export const restLabel = "more claims, not drawn";
 /** @param {LineageNode} n */
 export const isCounted = (n) => n.kind === "observe" && !n.revoked;
 
-/**
- * Marks each observation whose run another origin that is drawn reported earlier.
- * @type {(lineage: Lineage) => Lineage}
- */
-export function markCopies(lineage) {
-  const reports = [...lineage.nodes, ...lineage.beyond].filter((n) => n.run && isCounted(n));
-  /** @param {LineageNode} n */
-  const marked = (n) => ({
-    ...n,
-    copied:
-      reports.includes(n) && reports.some((first) => first.run === n.run && first.agent !== n.agent && first.id < n.id),
-  });
-  return { ...lineage, nodes: lineage.nodes.map(marked), beyond: lineage.beyond.map(marked) };
+/** Whether an observation is a copy, or has the run of another origin's. @param {LineageNode[]} nodes */
+export function repeatRuns(nodes) {
+  const reports = nodes.filter((n) => n.run && isCounted(n));
+  return reports.some((n) => n.copied || reports.some((other) => other.run === n.run && other.agent !== n.agent));
 }
 
 const leastGroup = 3;

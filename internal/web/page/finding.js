@@ -65,40 +65,41 @@ export function verdicts(e) {
   ];
 }
 
-/** @param {Finding[]} similar */
-const otherSpellings = (similar) =>
-  similar.length > 0 &&
+/** Findings on other subjects. @type {(key: string, title: string, others?: Finding[]) => Child} */
+const elsewhere = (key, title, others = []) =>
+  others.length > 0 &&
   section(
-    "similar",
-    "Other spellings",
-    ["These count apart.", similar.length > mostCards && ` The ${mostCards} highest are shown.`],
+    key,
+    title,
+    ["These count apart.", others.length > mostCards && ` The ${mostCards} highest are shown.`],
     html(
       "div",
       { class: "rivals similar" },
-      similar.slice(0, mostCards).map((f) => verdictCard(f, false, html("div", {}, quoted(f.subject, 100)))),
+      others.slice(0, mostCards).map((f) => verdictCard(f, false, html("div", {}, quoted(f.subject, 100)))),
     ),
   );
 
 /**
  * A row for one claim, or for all the relays of one source. whole says that no other page has more.
- * @type {(key: string, group: Claim[], whole: boolean) => import("./parts.js").Row}
+ * @type {(key: string, group: Claim[], whole: boolean, fallen: Set<string>) => import("./parts.js").Row}
  */
-function messageRow(key, group, whole) {
+function messageRow(key, group, whole, fallen) {
   const c = group.reduce((furthest, next) => ((next.hops ?? 0) >= (furthest.hops ?? 0) ? next : furthest));
   const agents = new Set(group.map((member) => member.agent)).size;
   const relays = whole ? plural(group.length, "relay") : `${plural(group.length, "relay")} on this page`;
+  const counts = !["retract", "resolve"].includes(c.kind) && !c.withdrawn_by && !fallen.has(c.source ?? c.id);
   return {
     key,
     cells: [
       [
         html("span", { class: `kind ${c.kind}` }, group.length > 1 ? relays : c.kind),
-        marks({ withdrawn_by: c.withdrawn_by, copied: c.reason === "copied" }),
+        marks({ kind: c.kind, withdrawn_by: c.withdrawn_by, copied: c.reason === "copied" }),
         c.reason === "borrowed" && mark("borrowed"),
       ],
       agents > 1 ? plural(agents, "agent") : [c.agent, marks({ revoked: c.revoked })],
       c.kind === "relay" && `${c.asserted_by}, ${group.length > 1 ? "up to " : ""}${plural(c.hops ?? 1, "hop")} back`,
       time(c.at),
-      !["retract", "resolve"].includes(c.kind) && number(c.count ?? 0),
+      counts && number(c.count ?? 0),
       claimLink(c.id),
     ],
   };
@@ -108,7 +109,8 @@ function messageRow(key, group, whole) {
 function messages(f, page, query) {
   const whole = !page.next && !query.after;
   const groups = Map.groupBy(page.claims, (c) => (c.kind === "relay" ? `relays of ${c.source}` : c.id));
-  const rows = [...groups].map(([key, group]) => messageRow(key, group, whole));
+  const fallen = new Set(page.claims.filter((c) => c.reason && c.reason !== "borrowed").map((c) => c.id));
+  const rows = [...groups].map(([key, group]) => messageRow(key, group, whole, fallen));
   return section(
     "messages",
     "Messages",
@@ -122,15 +124,19 @@ function messages(f, page, query) {
   );
 }
 
-/** @param {Finding} f */
-const resolution = (f) =>
-  f.resolved_at &&
-  html(
-    "p",
-    { class: f.open_count > 0 ? "notice" : "muted seen", id: "resolved" },
-    `Resolved by ${f.resolved_by}, ${time(f.resolved_at)}, `,
-    f.open_count > 0 ? `but ${plural(f.open_count, "agent has", "agents have")} seen it since.` : "and not seen since.",
+/** A joined finding goes by its group. @param {Finding} f */
+function resolution(f) {
+  const [{ resolved_at, resolved_by }, since] = [f.group ?? f, f.joined_open_count];
+  return (
+    resolved_at &&
+    html(
+      "p",
+      { class: since > 0 ? "notice" : "muted seen", id: "resolved" },
+      `${f.group ? "The joined bug was resolved" : "Resolved"} by ${resolved_by}, ${time(resolved_at)}, `,
+      since > 0 ? `but ${plural(since, "agent has", "agents have")} seen it since.` : "and not seen since.",
+    )
   );
+}
 
 /** @param {Finding} f */
 const grounds = (f) =>
@@ -167,11 +173,12 @@ export async function findingView(api, query) {
     grounds(f),
     joining(e),
     verdicts(e),
+    elsewhere("joined-rivals", "Other verdicts under joined subjects", e.joined_rivals),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
     regression(e),
     witnesses(e),
     grouping(e),
-    otherSpellings(e.similar),
+    elsewhere("similar", "Other spellings", e.similar),
     widest && (await lineageSection(api, widest.id, [claimLink(widest.id), " "])),
     messages(f, page, query),
   ];

@@ -56,8 +56,6 @@ export function joining({ finding: f, group_too_large }) {
       "p",
       { class: "notice", id: "joining" },
       `${plural(f.group.findings, "finding")} are one bug, with a joined count of ${number(f.joined_count)}.`,
-      f.group.resolved_by &&
-        ` It was resolved by ${f.group.resolved_by}, and ${number(f.joined_open_count)} have seen it since.`,
     )
   );
 }

@@ -1,6 +1,6 @@
 // Draws a claim's lineage, with the claim at the top and its observations at the bottom.
 
-import { boxLines, fold, isCounted, linkLabel, markCopies, restLabel } from "./boxes.js";
+import { boxLines, fold, isCounted, linkLabel, repeatRuns, restLabel } from "./boxes.js";
 import { Graph, layout } from "./dagre/dagre.esm.js";
 import { byID, html, svg } from "./dom.js";
 import { outline } from "./outline.js";
@@ -171,9 +171,12 @@ const legend = (colours) =>
 
 /** @type {(api: Reading, id: string, which: Child) => Promise<Child>} */
 export async function lineageSection(api, id, which) {
-  const lineage = fold(markCopies(await api.lineage(id)));
-  const copies = [...lineage.nodes, ...lineage.beyond].some((n) => n.copied);
-  const colours = originColours([...lineage.nodes, ...lineage.beyond]);
+  const whole = await api.lineage(id);
+  const [lineage, nodes] = [fold(whole), [...whole.nodes, ...whole.beyond]];
+  const copies = repeatRuns(nodes);
+  // Once a run's first report is withdrawn, its copy is no longer called one.
+  const unsure = lineage.cut || nodes.some((n) => n.run && n.withdrawn_by);
+  const colours = originColours(nodes);
   const picture =
     draw(lineage, coloursBeneath(lineage, colours), byID("main").clientWidth) || outline(lineage, colours);
   return section(
@@ -181,8 +184,8 @@ export async function lineageSection(api, id, which) {
     "Lineage",
     [
       which,
-      `This claim rests on ${plural(lineage.count, copies || lineage.cut ? "origin" : "independent origin")}.`,
-      copies && " Some of them reported the same run, which counts once in a finding.",
+      `This claim rests on ${plural(lineage.count, copies || unsure ? "origin" : "independent origin")}.`,
+      copies && " Some of them reported the same run as another agent, which counts once in a finding.",
       lineage.standing < lineage.count &&
         ` ${number(lineage.count - lineage.standing)} of them withdrew what it rests on.`,
     ],

@@ -61,23 +61,27 @@ export const mark = (label) => [" ", html("span", { class: "mark" }, label)];
 
 const withdrawals = { retraction: "retracted", void: "voided", roots: "roots withdrawn" };
 
-/** @typedef {{revoked?: boolean | undefined, withdrawn_by?: Withdrawal | undefined, copied?: boolean | undefined}} Fate */
+/** @typedef {{kind?: Kind, revoked?: boolean | undefined, withdrawn_by?: Withdrawal | undefined, copied?: boolean | undefined}} Fate */
 
 /** What keeps a claim from counting, in a word or two each. @type {(c: Fate) => string[]} */
 export const fateOf = (c) =>
-  [c.revoked && "revoked", c.withdrawn_by && withdrawals[c.withdrawn_by], c.copied && "copy"].filter(
-    (word) => typeof word === "string",
-  );
+  [
+    c.revoked && "revoked",
+    c.withdrawn_by && (c.kind === "relay" ? "source " : "") + withdrawals[c.withdrawn_by],
+    c.copied && "copy",
+  ].filter((word) => typeof word === "string");
 
 /** @param {Fate} c */
 export const marks = (c) => fateOf(c).map(mark);
 
 /** @param {Finding} f */
-export const resolvedMark = (f) =>
-  f.resolved_by &&
-  (f.open_count > 0
-    ? mark(`back: ${number(f.open_count)} open`)
-    : [" ", html("span", { class: "mark resolved" }, "resolved")]);
+export function resolvedMark(f) {
+  const open = f.open_count || f.joined_open_count;
+  return (
+    f.resolved_by &&
+    (open > 0 ? mark(`back: ${number(open)} open`) : [" ", html("span", { class: "mark resolved" }, "resolved")])
+  );
+}
 
 /** @type {(text: string) => string} */
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
