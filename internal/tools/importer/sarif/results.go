@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -30,6 +31,9 @@ type Result struct {
 	Skip    Skip
 	Err     error
 
+	// FormerRun is another name for Run, under which a lab may hold the report. Few reports have one.
+	FormerRun string
+
 	suppressed bool // and readable, whether or not it is taken
 }
 
@@ -43,7 +47,26 @@ type Place struct {
 // one result is that result's Err. It is an error for all of them if a project or a
 // root is unknown, since a guess would join different bugs or split one.
 func (r *Report) Results(options Options) (results []Result, warnings []string, err error) {
-	rules, left, total := newRules(options), roomForText(r.size), 0
+	respelt := false
+	results, warnings, err = r.results(options, func(text string) string {
+		spelt := runText(text)
+		respelt = respelt || strings.ContainsAny(text, `@\`) && formerRunText(text) != spelt
+		return spelt
+	})
+	if !respelt || err != nil {
+		return results, warnings, err
+	}
+	former, _, _ := r.results(options, formerRunText) // a report that was refused has no former run
+	for i, result := range former {
+		if result.Run != results[i].Run {
+			results[i].FormerRun = result.Run
+		}
+	}
+	return results, warnings, nil
+}
+
+func (r *Report) results(options Options, inRun runSpeller) (results []Result, warnings []string, err error) {
+	rules, left, total := newRules(options, inRun), roomForText(r.size), 0
 	for i := range r.runs {
 		total += len(r.runs[i].Results)
 	}

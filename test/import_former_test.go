@@ -1,0 +1,47 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tallowreach.example/echomem/test/lab"
+)
+
+// scansAt gives the report of each run of a scanner that finds one thing at a location.
+func scansAt(location string) func(run string) string {
+	return func(run string) string {
+		return fmt.Sprintf(`{"version":"2.1.0","runs":[{"tool":{"driver":{"name":"t"}},"results":[{"ruleId":"R","message":{"text":%q},"locations":[%s]}]}]}`, run, location)
+	}
+}
+
+// One agent ran a tool twice, and another has a copy of the first report, which an earlier release imported under other names.
+func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
+	t.Parallel()
+	newer, file := lab.Binary(t), filepath.Join(t.TempDir(), "report")
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	author, copier := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
+	for project, c := range map[string]struct {
+		older  string
+		report func(run string) string
+	}{
+		"address": {lab.ReleasedBinary(t), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"a.c"},"region":{"startLine":9}},"logicalLocations":[{"name":"//ann:plum@db"}]}`)},
+	} {
+		highest := func(program string, by agent, run string) (count int) {
+			must(t, os.WriteFile(file, []byte(c.report(run)), 0o600))
+			l.Binary = program
+			l.MustRun(by.Client, "import", file, "--project", project)
+			for _, f := range by.list("/v1/findings", "prefix", project).Findings {
+				count = max(count, f.Count)
+			}
+			return count
+		}
+		highest(c.older, author, "1")
+		same(t, project+": the count with the copy", highest(newer, copier, "1"), 1)
+		same(t, project+": the count with its author's second run", highest(newer, author, "2"), 1)
+		same(t, project+": the count with the copier's own run", highest(newer, copier, "3"), 2)
+	}
+}
