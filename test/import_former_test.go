@@ -18,6 +18,15 @@ func scansAt(location string) func(run string) string {
 	}
 }
 
+// panicsOf gives a run's log of two panics of one bug, which had a name each.
+func panicsOf(run string) (log string) {
+	for _, caller := range []string{"array", "object"} {
+		log += fmt.Sprintf("panic: x\n\ngoroutine 1 [running]:\nmain.row(0x%s)\n\t/w/row.go:5 +0x2\n"+
+			"encoding/json.%s(0x1)\n\t/go/src/encoding/json/decode.go:5 +0x2\nmain.main()\n\t/w/main.go:5 +0x2\n", run, caller)
+	}
+	return log
+}
+
 // One agent ran a tool twice, and another has a copy of the first report, which an earlier release imported under other names.
 func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 	t.Parallel()
@@ -29,6 +38,8 @@ func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 		report func(run string) string
 	}{
 		"address": {lab.ReleasedBinary(t), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"a.c"},"region":{"startLine":9}},"logicalLocations":[{"name":"//ann:plum@db"}]}`)},
+		"host":    {lab.BinaryOf(t, lab.Level3Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"https://q7d2m9x4k1z8w5t3.hooks.example"}}}`)},
+		"panic":   {lab.BinaryOf(t, lab.Level3Release), panicsOf},
 	} {
 		highest := func(program string, by agent, run string) (count int) {
 			must(t, os.WriteFile(file, []byte(c.report(run)), 0o600))

@@ -55,12 +55,12 @@ func (r *report) name(by naming) (n name, err error) {
 	kind := r.exactKind()
 	var sides []string
 	stacks := r.faultsStacks()
-	if by.forRun {
+	if by.forRun || by.former {
 		stacks = r.stacks
 	}
 	for _, s := range stacks {
 		own, _ := by.ownFrames(r.withSitesCrate(s.frames), kind)
-		if !by.forRun && !r.twoSided() && len(own) > 0 && !slices.ContainsFunc(own, func(f frame) bool { return f.library != goItself }) {
+		if !by.forRun && !by.former && !r.twoSided() && len(own) > 0 && !slices.ContainsFunc(own, func(f frame) bool { return f.library != goItself }) {
 			return n, errOnlyGo
 		}
 		if kind == leaked && endsInLibrary(own, s.frames) {
@@ -202,9 +202,15 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 	}
 	adoptLibraries(own)
 	by.overrule(own)
-	if by.forRun {
+	switch {
+	case by.forRun:
 		spellForRun(own, at)
-	} else {
+	case by.former:
+		for i := range own {
+			own[i].closure = own[i].formerClosure()
+		}
+		spell(own, at, kind == stackOverflow)
+	default:
 		spell(own, at, kind == stackOverflow)
 		top := libraryFrames(own) // below those, Go's own packages only call back, unless they recur
 		own = append(own[:top], slices.DeleteFunc(own[top:], func(f frame) bool { return f.library == goItself && kind != stackOverflow })...)

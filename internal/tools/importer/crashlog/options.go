@@ -19,6 +19,8 @@ type Options struct {
 type naming struct {
 	Options
 	forRun bool
+	// former names a Go crash as stored findings may: by its last stack, with Go's own callers, and with a range's body as it is printed.
+	former bool
 }
 
 // owner returns the longest of the user's patterns that fits a frame, and whether it says that the frame is a library's.

@@ -30,6 +30,8 @@ type Result struct {
 	Places  []Place
 	Skip    Skip
 	Err     error
+	// FormerSubject is another under which a lab may hold the result, if there is one. It may show a secret.
+	FormerSubject string
 
 	// FormerRun is another name for Run, under which a lab may hold the report. Few reports have one.
 	FormerRun string
@@ -95,6 +97,9 @@ func (r *Report) results(options Options, inRun runSpeller) (results []Result, w
 	}
 	if len(r.runs) > 1 {
 		shareRuns(results)
+	}
+	for i := range results {
+		results[i].hideHosts(options.Sites)
 	}
 	// A clean report has no locations to match, and must not fail a script.
 	if unused := slices.Index(rules.rebased, false); unused >= 0 && len(results) > 0 {
@@ -225,7 +230,7 @@ func (r *runReader) body(message string, res *result, rule resolvedRule, path st
 	if r.options.NoMessages {
 		return rule.id
 	}
-	text := redaction{text: message, public: []string{rule.id, path}}
+	text := redaction{text: message, public: []string{rule.id, sites(r.options.Sites).withoutDrawnLabels(path)}}
 	text.hideAddresses(r.options.Sites)
 	text.hideUnnamed()
 	if !aboutSecret {

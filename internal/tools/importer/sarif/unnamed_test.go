@@ -8,8 +8,13 @@ import (
 
 func resultWith(t *testing.T, rule, message, logical string, options Options) Result {
 	t.Helper()
-	report, err := Parse(fmt.Appendf(nil, `{"version":"2.1.0","runs":[{"tool":{"driver":{"name":"t"}},"results":[
-		{"ruleId":%q,"message":{"text":%q},"locations":[{"logicalLocations":[{"name":%q}]}]}]}]}`, rule, message, logical))
+	return onlyResult(t, fmt.Appendf(nil, `{"version":"2.1.0","runs":[{"tool":{"driver":{"name":"t"}},"results":[
+		{"ruleId":%q,"message":{"text":%q},"locations":[{"logicalLocations":[{"name":%q}]}]}]}]}`, rule, message, logical), options)
+}
+
+func onlyResult(t *testing.T, text []byte, options Options) Result {
+	t.Helper()
+	report, err := Parse(text)
 	if err != nil {
 		t.Fatal(err)
 	}
