@@ -49,3 +49,5 @@ In the other six the old program imports a report that the other agent's file la
 
 At a fixed address, or with ThreadSanitizer, which prints none, two excerpts of one process look like the logs of two containers ([752](752-runs-that-share-a-pid.md)). The heap's addresses do not help, as the same program gives the same ones.
 Each report is then a run. The remedy is one `--run` for all the parts, or to import the whole log first. `import-excerpts.txtar` holds both.
+
+Giving a fatal report its process as well was weighed again. Two machines that resume one snapshot would then count 1 for their two crashes. The case is `test/open/1200-excerpts-of-one-process-count-twice.py`.

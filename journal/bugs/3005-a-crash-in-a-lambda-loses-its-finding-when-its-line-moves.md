@@ -12,6 +12,21 @@ never make a count of 2, and a regression misses its resolved finding. std::func
 
 **Cause:** internal/tools/importer/crashlog/scope.go, sharedName, adds the line.
 
-**Not fixed yet.** Left to try: name the lambda without its line, without joining two lambdas of one function.
+## Two histories
 
-Its case is `test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py`.
+A program gives two lambdas, `a` at line 4 and `b` at line 5, to `std::function`. The lab holds a crash in `a`. Then comes a log of a crash at line 5.
+
+| History | Right answer |
+| --- | --- |
+| `b` crashed. | Two findings |
+| The two lines changed places, and `a` crashed again. | One finding |
+
+We built both with gcc and with clang, under AddressSanitizer. With the process id, the build's id and the random parts of addresses masked, each compiler's two logs were equal, in all 52 lines.
+
+| Name for the lambda | Why it fails |
+| --- | --- |
+| `operator()` alone | All lambdas of a file that a library calls are one finding, which invents witnesses. |
+| With its maker, from the library's frame | gcc prints `main(int, char**)::<lambda()>` for both. |
+| clang's `$_1` | It outlasts an added line, but not an added lambda. gcc has no such number, so every such crash would split by compiler. |
+
+A split loses a witness and a join invents one, so the line stays. `echomem same` joins the two findings. The case is `test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py`.

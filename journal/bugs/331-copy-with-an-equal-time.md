@@ -21,3 +21,15 @@ Other publishes do no new work. A copy's block is of version 4.
 **What is left.** If the original has not reached the copier's node, the hashes still decide. Two files with one line of equal bytes, signed apart, do not say who wrote it.
 
 **A stated limit.** Ada ran jobs 1 and 2, and Bo copies job 1 across a split: 1. Or Bo ran job 1, and Ada copied it and ran job 2: 2. Every node gets the same requests. When a node accepted each claim does not tell them apart either, since each side had its own first. To give 1 always would dismiss reproductions. `TestHashesDecideBetweenEqualTimesUntilOneIsVoided` holds the answer and the remedy, a void of the copy.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. Ada ran jobs 1 and 2. Across a split Bo imports her line for job 1, with its `at`: 1.
+2. Bo ran job 1. Ada imports his line, and runs job 2: 2.
+
+| Idea | Why it fails |
+| --- | --- |
+| Give a tied run to neither origin. | The second history counts 1, and a run with no other beside it counts 0. |
+| Refuse an `at` with a `run` while the node is cut off. | It refuses both histories' imports, though a cut-off node must take publishes. After the heal either may still come first. |

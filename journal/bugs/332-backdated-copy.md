@@ -40,3 +40,15 @@ A rule that saw only these sets would chase a ghost or miss a witness in each ro
 The count never exceeds the distinct runs, and `explain` shows both claims' runs.
 
 **A stated limit.** `accepted_at` changes nothing: in both histories Bo's claim comes last. The node believes `at`, and the count is 2. `cannot-tell.txtar` holds that answer, and its remedy, a void of the copy's time.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. Ada publishes jobs 1 and 2. Bo then sends job 1 with an earlier, false time: 1.
+2. Job 1 is Bo's, who mailed it to Ada. His own upload comes last, with the true time: 2.
+
+| Idea | Why it fails |
+| --- | --- |
+| Let a backdated claim take a run, but never raise the count. | The second history counts 1, and nodes that got the claims in another order disagree. |
+| Have an agent announce each run before it starts. | That would tell them apart, but only for tools that do so. It is a new duty, and no stored claim has it. |

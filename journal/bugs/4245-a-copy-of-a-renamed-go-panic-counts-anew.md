@@ -13,6 +13,11 @@ it, and agent 0 imports the log of a second run. It needs go.
 **Cause:** 1d3b1965 keeps the run but changes the subject, for panics below a standard package's callback, under singleflight, or in a range's body.
 Runs are compared within a finding, so the copy is the first in the new one. The changelog names new subjects only for Go crashes in closures.
 
-**Not fixed yet.** Left to try: also work out the former name, and publish under it if that finding already has the run.
+**Fix.** The import also works out each Go report's former name. Where that differs, it reads the former finding, and sends there each run that the finding already has. The claim is then a copy. New runs get the new subject.
+It goes by run and not by fault, since one bug had a name for each path through `encoding/json`, and a run sent to the wrong one would count.
 
-Its case is `test/open/4245-a-copy-of-a-renamed-go-panic-counts-anew.py`.
+**What was weighed.** Undoing the new names brings back 3054 and 3057. Skipping a known run would dismiss an agent that got the same bytes itself and says so with `--run`.
+
+**Tests.** `TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing`, which runs de97a1f, and `TestAGoCrashHasTheNameThatStoredFindingsMayHave`.
+
+**Cost.** Each import reads such a finding's claims once. `--dry-run` shows only the new subject. The copy still goes to the new finding if the original has not reached the node, or if de97a1f imports second. So upgrade the agents that import together.

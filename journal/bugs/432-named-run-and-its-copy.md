@@ -38,3 +38,15 @@ We weighed ignoring `--run` where the file looks unique, by a GUID, a time or a 
 agent's only way to be counted, and the last release promised that it names the run.
 
 A claim's `report` does not help, since both labs sign the same one. The count is 2. `cannot-tell.txtar` holds that answer, and its remedy: the copier retracts.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. Bo imports Ada's file. She then imports it with `--run`: 1.
+2. Bo imports his own scan. Ada's gives the same bytes, and she imports it with `--run`: 2.
+
+| Idea | Why it fails |
+| --- | --- |
+| Sign the file's inode or time of change. | A download has new ones, as a second scan has. |
+| Let a `--run` take the credit from an earlier plain import. | The second history counts 1, and any agent could dismiss a witness by naming a run for its file. |

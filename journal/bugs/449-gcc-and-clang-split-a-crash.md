@@ -93,3 +93,15 @@ The node holds the first revision's `Reader::get`, as `get a.cc:3` under `main a
 The node holds clang's `png::peek(char*) a.cc:3` under `main a.cc:4`. Again one must join it and the other must not. Here we part them, since a join invents a witness. The same split comes of first reports that are imported before either has reached the other's node.
 
 **Closed.** The split went with [naming a crash by its log alone](../design/names-from-the-log-alone.md), as did the comparing of reports. [No log can tell](../design/what-a-log-cannot-say.md) the joined pair from one function that has moved.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. gcc prints `get a.cc:5` for `Writer::get`, and the lab holds `Reader::get` as `get a.cc:3`: two findings.
+2. It is `Reader::get`, two lines lower: one.
+
+| Idea | Why it fails |
+| --- | --- |
+| Read the scope from the program's symbols or sources. | A log is often imported where neither is, so its copy would get another subject, and count there. |
+| Keep clang's scope, and join gcc's finding to it. | gcc's `get` joins both of clang's, and so they join each other. |

@@ -26,3 +26,18 @@ We weighed treating provenance as `--run` is treated, with a second claim under 
 says the very same as another's, to the second, is counted by giving `--run`.
 
 **Closed as a limit.** [No report can tell](../design/what-a-log-cannot-say.md), so `--run` says.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. Ada scans, and Bo imports a copy of her report: 1.
+2. Each scans, with a tool that writes no time: 2.
+
+| Idea | Why it fails |
+| --- | --- |
+| Put the file's time, owner or inode in the run. | Every download then counts. |
+| Count an agent whose `--root` holds the scanned files. | An agent that only triages has a checkout too. |
+| Count a report that comes from a pipe. | So does `curl` or `zcat` of a copy. |
+
+The import says when a claim did not count, and names `--run`.

@@ -23,3 +23,19 @@ dated as they come, since they may be news. Results of one finding have one cloc
 apiece, the requests are those of agents that each publish their own run and then the other's, which must count 2.
 
 What is left is [open, with a case](../design/corners-that-had-no-test.md).
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. A job leaves two logs. Ada imports the first, Bo both, and Ada the second, with a command for each: 1.
+2. Ada's run wrote the first and Bo's the second. Each imports its own and the other's, in that same order: 2.
+
+| Idea | Why it fails |
+| --- | --- |
+| Count origins with equal sets of runs once. | Two witnesses that exchange logs fall to 1. |
+| Take a folder for a run. | Fuzzers of many agents write to one shared folder. |
+| Have `explain` say that two witnesses hold the same runs. | It would say so in both, and changes no count. |
+
+**An import of over an hour is no such pair**, since the importer knows when it began. It could keep that date until the horizon comes near. But a claim that was acknowledged a moment ago would then be among the next to expire, and a log that grew meanwhile would be dated before a resolve that it follows.
+That trades a false witness for a loss or a hidden regression. Left to try: keep the date only for files that are unchanged since the start, in a lab with no policy of expiry.

@@ -16,4 +16,18 @@ withheld witness would dismiss true ones, as in [464](464-withheld-hash-refuses-
 
 **Cost.** Up to 200,000 digests in the server's memory, and one more call for a piece that it has shown.
 
-**What is left.** Text that was read by another route, or from an earlier process of the server, is known only as a whole URI or hash.
+## A claim that the node lacks
+
+An agent reads a finding, and its node then comes back with an empty disk, or a balancer picks one that is behind. The guard asked only that node, so the echo was published. It now heeds its memory also where the node answers 404 for the claim, or has it pending.
+An expired claim still refuses nothing. `TestTheGuardKnowsWhatItShowedOfAClaimThatTheNodeLacks` fails without that.
+
+## What is left
+
+| It misses | One history | The other, with the same calls |
+| --- | --- | --- |
+| Invented evidence | The model made up `s3://runs/18/asan.log`. | Its run wrote that log. |
+| What was read elsewhere, and the node lacks | The URI is from another agent's mail, across a split. | It is this agent's own. |
+| A part of withheld text that was read elsewhere | The caller read it before it was withheld: refuse. | It is guessing the text letter by letter: say nothing. |
+
+To ask for a file that the server can read dismisses agents whose logs lie elsewhere, and a model can write a file too. To refuse every observation of a finding that the agent has read dismisses all verifiers. To wait until the node has everything stops publishing in a split.
+The case is `test/open/467-an-echo-with-invented-evidence-counts.py`.

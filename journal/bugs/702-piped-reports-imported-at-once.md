@@ -13,3 +13,15 @@
 **Cost.** One read for each result of a later pipe, in those 5 s. A resolve in them that has not reached the node can hide a piped crash that follows it within them.
 
 **What is left.** Pipes that end later are dated apiece. Nothing tells such a pipe from a program that has just crashed, and the count is then that of agents who each saw a different run first.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. The ideas were reasoned, and not built. These two histories still look alike.
+
+1. Two agents each pipe in two stored logs through slow downloads, and each gets another first: 1.
+2. Each pipes in its own fuzzer's crash as it happens, and later the other's log: 2.
+
+| Idea | Why it fails |
+| --- | --- |
+| Date every pipe by the import's start. | A crash that follows a resolve is hidden, which was 491. |
+| Do so unless the node holds a later resolve. | A split hides the resolve, and so the regression. And the second history counts 1. |

@@ -26,3 +26,14 @@ A third look tried to bound the scanner's error by the first report: it cannot b
 To close it would lose the page of a regression, so it opens. `import --built-at` is the remedy, and `built-at.txtar` holds both.
 
 **A stated limit for any other.** The second file may be from before the fix, or the job may have crashed again after it. The requests are the same, and a log has no time that can be trusted. With a `report` the rule could go by the run alone, but that would hide the regression, so the finding opens. `cannot-tell.txtar` holds that answer, and its remedy, a second resolve.
+
+## Another attempt to refute it
+
+By a model that had written none of the above. These two histories still look alike.
+
+1. The job's second log was written before the resolve: closed.
+2. It was written after the resolve, on a file server whose clock is slow, or before the machine's clock was set: open.
+
+| Idea | Why it fails |
+| --- | --- |
+| Give the file's `ctime` as `built_at`. No user can set it, and a copy only makes it later. | We tried it on a node, through `--built-at`. An old log left the finding closed, and a new one opened it. But with the stamp made a minute slow, the new log left it closed: a hidden regression. |
