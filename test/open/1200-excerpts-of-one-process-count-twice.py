@@ -17,7 +17,9 @@ SUMMARY: AddressSanitizer: heap-buffer-overflow
 
 
 async def main(scratch: Path) -> str:
-    return await need_counts(scratch, [LOG.format(n=n, base="55aa0000" if CONTROL else "40") for n in (14, 15)], [1])
+    return await need_counts(
+        scratch, [LOG.format(n=n, base="55aa0000" if CONTROL else "40") for n in (14, 15)], [1]
+    )
 
 
 run(main)

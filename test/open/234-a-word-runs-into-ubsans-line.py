@@ -10,7 +10,9 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
 from crash_logs import *
 
-REPORT = "sum.c:3:30: runtime error: signed integer overflow: 2147483647 + 1 cannot be represented in type 'int'\n"
+REPORT = (
+    "sum.c:3:30: runtime error: signed integer overflow: 2147483647 + 1 cannot be represented in type 'int'\n"
+)
 
 
 async def main(scratch: Path) -> str:

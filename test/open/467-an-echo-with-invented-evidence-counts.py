@@ -19,7 +19,9 @@ async def main(scratch: Path) -> str:
         with Agent(node, scratch) as witness, Agent(node, scratch, 1) as reader:
             witness.call("observe", **seen, evidence=[{"uri": "s3://runs/17/asan.log"}])
             reader.call("search", subject="png")
-            reader.attempt("observe", **seen, evidence=[{"uri": f"s3://runs/{17 if CONTROL else 18}/asan.log"}])
+            reader.attempt(
+                "observe", **seen, evidence=[{"uri": f"s3://runs/{17 if CONTROL else 18}/asan.log"}]
+            )
         found = [f["count"] for f in (await node.get("/v1/findings"))["findings"]]
         figure = f"the counts are {found}"
         need(found == [1], figure)

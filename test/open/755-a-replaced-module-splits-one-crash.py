@@ -21,10 +21,15 @@ main.main()
 
 
 async def main(scratch: Path) -> str:
-    folders = "/go/pkg/mod/lib.example/rows@v1.2.0", "/w/app/vendor/lib.example/rows" if CONTROL else "/w/rows"
+    folders = (
+        "/go/pkg/mod/lib.example/rows@v1.2.0",
+        "/w/app/vendor/lib.example/rows" if CONTROL else "/w/rows",
+    )
     deeper = "".join(f"lib.example/rows.{name}()\n\t{{folder}}/rows.go:9 +0x1d\n" for name in ("row", "Read"))
     log = LOG.replace("main.main()", deeper + "main.main()")
-    return await need_counts(scratch, [log.format(n=n, folder=folder) for n, folder in enumerate(folders, 1)], [2])
+    return await need_counts(
+        scratch, [log.format(n=n, folder=folder) for n, folder in enumerate(folders, 1)], [2]
+    )
 
 
 run(main)
