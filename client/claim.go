@@ -115,7 +115,7 @@ type Withdrawal string
 const (
 	ByRetraction Withdrawal = "retraction"
 	ByVoid       Withdrawal = "void"
-	// ByRoots is for a conclusion that has lost all its roots in some finding that it rests on.
+	// ByRoots is for a conclusion that has lost all its parents in some finding that it rests on.
 	ByRoots Withdrawal = "roots"
 )
 

@@ -71,7 +71,7 @@ func (r Reason) Meaning() string {
 		Copied:         "it reported the same run as another origin",
 		Borrowed:       "it concluded it from other agents' observations",
 		TooManyRuns:    "its conclusion rests on too many runs to compare",
-		RootsWithdrawn: "the observations beneath its conclusion were withdrawn",
+		RootsWithdrawn: "the claims beneath its conclusion were withdrawn",
 	}[r]
 }
 
@@ -80,6 +80,6 @@ func (w Withdrawal) Meaning() string {
 	return map[Withdrawal]string{
 		ByRetraction: "its agent retracted it",
 		ByVoid:       "the lab's authority voided it",
-		ByRoots:      "the observations that it rests on were withdrawn",
+		ByRoots:      "the claims that it rests on were withdrawn",
 	}[w]
 }

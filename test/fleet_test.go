@@ -168,7 +168,7 @@ func TestAnUpgradeWaitsOnlyForTheSlotsThatAreFilled(t *testing.T) {
 	r.awaitHeldBackBy(slot)
 	r.Kill(slot)
 	r.awaitHeldBackBy()
-	r.Administer(0, "upgrade", "finalize")
+	r.Finalize(0)
 	r.Wipe(slot)
 	r.wantStops(lab.Binary(t), slot, "too old")
 	r.Start(slot)

@@ -69,7 +69,7 @@ func TestOneProcessCountsOnceBesideImportsOfTheLastRelease(t *testing.T) {
 		l.MustRun(agents[0].Client, "resolve", f.ID)
 	}
 	l.Binary = newer
-	l.Administer(0, "upgrade", "finalize")
+	l.Finalize(0)
 	countsOnce(level(t))
 
 	// The same logs now have more names, but are no news.

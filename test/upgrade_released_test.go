@@ -81,7 +81,7 @@ func TestACollectedNodeKeepsItsTrustAndItsStreamsThroughAnUpgrade(t *testing.T) 
 			changeTo(older)
 		}
 	}
-	l.Administer(0, "upgrade", "finalize")
+	l.Finalize(0)
 	changeTo(newer)
 	for _, name := range []string{"flushed", "mesh.state", "data/mesh.state"} {
 		_, err := os.Stat(filepath.Join(l.NodeDir(0), name))

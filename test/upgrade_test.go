@@ -173,7 +173,7 @@ func rollingUpgrade(t *testing.T, nodes int, older, newer string, from, to int, 
 	r.wantFinalizeRefused(absent)
 	same(t, "the level before", levelOf(agentOf(t, l, 0, 0)), from)
 	l.Administer(0, "retire", spare.Name)
-	l.Administer(0, "upgrade", "finalize")
+	l.Finalize(0)
 	for _, node := range all {
 		eventually(t, "the next level", func() bool { return levelOf(agentOf(t, l, node, 0)) == to })
 	}

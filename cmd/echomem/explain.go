@@ -138,7 +138,7 @@ func (s *session) printUncounted(uncounted []client.Uncounted) {
 			client.Copied:         "reported the same run as " + u.CopyOf,
 			client.Borrowed:       "concluded it from other agents' observations",
 			client.TooManyRuns:    "concluded it from too many runs to compare",
-			client.RootsWithdrawn: "concluded it from observations that were withdrawn",
+			client.RootsWithdrawn: "concluded it from claims that were withdrawn",
 		}[u.Reason])
 		terminal.Quote(s.out, "    ", terminal.Cut(u.Body, quoteLength))
 	}

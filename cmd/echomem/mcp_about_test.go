@@ -30,7 +30,7 @@ func TestMCPLeadsFromABorrowedConclusionToAbout(t *testing.T) {
 		t.Errorf("explain gave %v", why)
 	}
 	bob.call("retract", object{"parent": test}, "Count 0")
-	ann.call("explain", object{"id": own}, "Count 0", "observations that it rests on were withdrawn")
+	ann.call("explain", object{"id": own}, "Count 0", "claims that it rests on were withdrawn")
 	if again := bob.call("derive", conclusion, "Count 0", "does not stand")["id"]; again != own {
 		t.Errorf("a retry made %v beside %v", again, own)
 	}

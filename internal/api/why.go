@@ -33,7 +33,7 @@ func why(r *query.Resolved) string {
 	case client.TooManyRuns:
 		return "it rests on over 256 runs, too many to compare with other agents'. Derive it from the few observations that show it"
 	case client.RootsWithdrawn:
-		return "in a finding that it rests on, all its observations were withdrawn. Derive it again from observations that stand"
+		return "in a finding that it rests on, all its parents were withdrawn, or have fallen with theirs. Derive it again from claims that stand"
 	case client.Retracted:
 		return "its agent retracted it, or a claim in its finding, at a later time. To stand by it again, publish it anew"
 	case client.Voided:

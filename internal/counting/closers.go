@@ -16,7 +16,7 @@ func (s *Reasons) Closers() {
 	slices.SortFunc(old, r.byTime)
 	closedTo := make([]uint64, len(old)) // by each, or by one before it
 	for n, i := range old {
-		closedTo[n] = max(r.claims[i].Tested(), closedTo[max(n-1, 0)])
+		closedTo[n] = max(r.signerTable.Tested(&r.claims[i]), closedTo[max(n-1, 0)])
 	}
 	closers := map[uint32]int{} // by origin
 	for i := range int32(len(r.states)) {

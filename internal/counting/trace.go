@@ -4,7 +4,7 @@ package counting
 const MostRuns = 256
 
 // Trace sums up a conclusion's roots in one word, which follows from its parents' without
-// a walk. Its low bits bound the number of their runs, and the rest is a Bloom filter of their findings.
+// a walk. Its low bits bound the number of their runs, and the rest is a Bloom filter of their findings and those of the derivations between.
 type Trace uint64
 
 const (
@@ -34,13 +34,22 @@ func (t Trace) Join(other Trace) Trace {
 	return (t|other)&Anywhere | min(t&Unsure+other&Unsure, Unsure)
 }
 
+// OfOneRoot returns the trace of a conclusion that has reached one root by several ways.
+func (t Trace) OfOneRoot() Trace {
+	const runAndReport = 2
+	if t.NeedsWalk() {
+		return t
+	}
+	return t&Anywhere | min(t&Unsure, runAndReport)
+}
+
 // NeedsWalk reports whether the conclusion may fail to stand even where nothing is withdrawn or copied.
 func (t Trace) NeedsWalk() bool { return t&Unsure > MostRuns }
 
 // SeveralRuns reports whether the conclusion may have other runs beneath it than its least.
 func (t Trace) SeveralRuns() bool { return t&Unsure > 1 }
 
-// MayRestOn is true of every finding that has one of the roots, and of a few others.
+// MayRestOn is true of every finding that has one of the roots or derivations, and of a few others.
 func (t Trace) MayRestOn(finding uint64) bool { return TraceOf(finding, false)&^t == 0 }
 
 // MayMeet is true if two traces have roots in one finding, and of some others.

@@ -12,8 +12,8 @@ import (
 func (r *Registry) Authority() sig.PublicKey { return r.authority.Public() }
 
 // RecordsBearingOn returns, in order of their bytes, the enrolments that signed some claims, and the revocations, voids
-// and withholdings that cover any of them. None of those has an address.
-func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim) [][]byte {
+// and withholdings that cover any of them. It may add the record of CountingLevel. None of those has an address.
+func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim, withLevel bool) [][]byte {
 	signers, times := map[*record]bool{}, map[string][]uint64{}
 	revocable := map[endingKey][]*record{}
 	for _, c := range claims {
@@ -36,6 +36,8 @@ func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim) [][]byte {
 			return slices.ContainsFunc(revocable[endingKey{r.Kind, r.Name}], func(enrolment *record) bool { return e.covers(enrolment, r.Kind) })
 		case void:
 			return slices.ContainsFunc(times[r.Name], Void{Since: r.Since, Until: r.Until}.Covers)
+		case featureLevel:
+			return withLevel && r.Level == CountingLevel
 		case withholding:
 			_, held := claims[r.Claim]
 			return held

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 )
@@ -14,8 +15,17 @@ type Void struct {
 // Covers reports whether the void withdraws a claim with this at.
 func (v Void) Covers(at uint64) bool { return v.Since <= at && at <= v.Until }
 
-// Withdrawals counts the revocations and voids, which are the records that can
-// lower a count. Each has a position, from 1, in the order that they arrived here.
+// CountingLevel is the feature level from which a root is judged in its own finding, and a run is dated by its first claim.
+const CountingLevel = 4
+
+// Never is the position of a record that has not come.
+const Never = math.MaxUint64
+
+// CountingLevelAt returns the position of the record that brought the lab to CountingLevel, or Never.
+func (v *View) CountingLevelAt() uint64 { return cmp.Or(v.recounted, Never) }
+
+// Withdrawals counts the records that can change a count: revocations, voids, and the one that brings
+// CountingLevel. Each has a position, from 1, in the order that they arrived here.
 func (v *View) Withdrawals() uint64 { return uint64(len(v.stamps)) }
 
 // WithdrawalStamp identifies the set of the first n withdrawals, or reports that

@@ -15,7 +15,7 @@ import (
 )
 
 // Caveat is what no proof can show.
-const Caveat = "It cannot prove that no retraction exists: a retraction, void, revocation, resolve or earlier report of a run may have been left out, or made since."
+const Caveat = "It cannot prove that no retraction exists: a retraction, void, revocation, resolve, earlier report of a run or upgrade of the lab may have been left out, or made since."
 
 // Report is what a sound proof shows. All of it is worked out from signed bytes.
 type Report struct {
@@ -57,7 +57,7 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 	if _, err := registry.Add(p.Records...); err != nil {
 		return report, fmt.Errorf("the trusted key did not sign its records: %w", err)
 	}
-	if !slices.EqualFunc(p.Records, registry.View().RecordsBearingOn(claims), bytes.Equal) {
+	if !slices.EqualFunc(p.Records, registry.View().RecordsBearingOn(claims, true), bytes.Equal) {
 		return report, errors.New("its records are not those that bear on its claims")
 	}
 	err = withScratch(registry, func(s scratch) error {

@@ -12,8 +12,8 @@ const (
 	Voided         Reason = "voided"
 	Retracted      Reason = "retracted"
 	TooManyRuns    Reason = "too_many_runs"   // more than standing.MostRuns lie beneath it
-	RootsWithdrawn Reason = "roots_withdrawn" // all its roots in some finding are retracted, voided or revoked
-	Copied         Reason = "copied"          // in some finding it has only roots whose runs another origin used first
+	RootsWithdrawn Reason = "roots_withdrawn" // all its parents in some finding are withdrawn, or have fallen with theirs
+	Copied         Reason = "copied"          // in some finding it has only copies, or roots whose runs another origin used first
 )
 
 var Reasons = map[counting.Status]Reason{

@@ -88,12 +88,15 @@ func TestEvidenceIsSharedOnASecondObservationAndNotByAnHonestRerun(t *testing.T)
 }
 
 // supposed is a world's records with one more, which the store has not been told of.
-type supposed map[claim.EnrolmentID]Signer
+type supposed struct {
+	*world
+	signers map[claim.EnrolmentID]Signer
+}
 
-func (s supposed) Signer(id claim.EnrolmentID) (Signer, bool) { return s[id], true }
+func (s supposed) Signer(id claim.EnrolmentID) (Signer, bool) { return s.signers[id], true }
 
 func (s supposed) Withdrawals() (n uint64) {
-	for _, signer := range s {
+	for _, signer := range s.signers {
 		n = max(n, signer.RevokedAt)
 		for _, v := range signer.Voids {
 			n = max(n, v.Position)
@@ -108,7 +111,7 @@ func TestADryRunListsWhatTheRecordThenLowers(t *testing.T) {
 		s := w.open(disktest.New())
 		ingest(t, s, w.grow(400)...)
 		for round := range 4 {
-			target, records, position := w.enrolments[round], supposed{}, w.Withdrawals()+1
+			target, records, position := w.enrolments[round], supposed{w, map[claim.EnrolmentID]Signer{}}, w.Withdrawals()+1
 			void := identity.Void{Since: pick(w.rng, w.claims...).At, Until: claim.MaxAt, Position: position}
 			for _, e := range w.enrolments {
 				signer := e.Signer
@@ -117,7 +120,7 @@ func TestADryRunListsWhatTheRecordThenLowers(t *testing.T) {
 				} else if round%2 == 1 && e.Origin == target.Origin {
 					signer.Voids = append(slices.Clip(signer.Voids), void)
 				}
-				records[e.id] = signer
+				records.signers[e.id] = signer
 			}
 			preview, err := s.Preview(t.Context(), records, 1000)
 			must(t, err)

@@ -63,8 +63,7 @@ func joined(number func(view, *finding) span) func(view, *finding) span {
 		}
 		all := number(v, asOne(sure))
 		for _, members := range choices[1:] {
-			s := number(v, asOne(members))
-			all = span{min(all.least, s.least), max(all.most, s.most)}
+			all = all.or(number(v, asOne(members)))
 		}
 		return all
 	}

@@ -60,20 +60,21 @@ const (
 
 // What was done to the lab. A Fault excuses nothing.
 const (
-	Fault    Op = "fault"     // Note
-	DiskLost Op = "disk-lost" // Node's data was wiped, or put back from an old copy; Host is where
-	PutBack  Op = "put-back"  // beside DiskLost: Node's data is now an old copy
-	Skewed   Op = "skewed"    // Node's clock was set wrong by Skew
-	Slewed   Op = "slewed"    // from Start, Node's clocks gain Skew at SlewRate
-	Slow     Op = "slow"      // Node was slow, dead or frozen, as Note says. The delays leave it out
-	Away     Op = "away"      // Node was failing or restarting. The delays and refusals leave it out for just that time
-	Rekeyed  Op = "rekeyed"   // Node and its agents, who had stopped, were enrolled anew
-	Revoked  Op = "revoked"   // Agent was revoked through Node
-	Voided   Op = "voided"    // what Agent signed from Since until Before was voided through Node, unless there is a Note
-	Retained Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
-	Drained  Op = "drained"   // `echomem drain` succeeded on Node
-	Doubled  Op = "doubled"   // Node, whose agents had stopped, said that none of its claims had only one copy
-	Left     Op = "left"      // Node was drained and stopped for good
+	Fault     Op = "fault"     // Note
+	DiskLost  Op = "disk-lost" // Node's data was wiped, or put back from an old copy; Host is where
+	PutBack   Op = "put-back"  // beside DiskLost: Node's data is now an old copy
+	Skewed    Op = "skewed"    // Node's clock was set wrong by Skew
+	Slewed    Op = "slewed"    // from Start, Node's clocks gain Skew at SlewRate
+	Slow      Op = "slow"      // Node was slow, dead or frozen, as Note says. The delays leave it out
+	Away      Op = "away"      // Node was failing or restarting. The delays and refusals leave it out for just that time
+	Rekeyed   Op = "rekeyed"   // Node and its agents, who had stopped, were enrolled anew
+	Finalized Op = "finalized" // the lab's feature level was raised through Node
+	Revoked   Op = "revoked"   // Agent was revoked through Node
+	Voided    Op = "voided"    // what Agent signed from Since until Before was voided through Node, unless there is a Note
+	Retained  Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
+	Drained   Op = "drained"   // `echomem drain` succeeded on Node
+	Doubled   Op = "doubled"   // Node, whose agents had stopped, said that none of its claims had only one copy
+	Left      Op = "left"      // Node was drained and stopped for good
 )
 
 // Threshold is the count that watches and lists ask for. It is the one that most falls cross.

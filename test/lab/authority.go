@@ -21,6 +21,14 @@ func (l *Lab) Administer(through int, args ...string) []byte {
 	return l.MustRun(l.Nodes[through].As(0), append(args, "--authority", filepath.Join(l.Dir, "authority.key"))...)
 }
 
+// Finalize raises the lab's feature level through a node.
+func (l *Lab) Finalize(through int) {
+	l.t.Helper()
+	start := history.Now()
+	l.Administer(through, "upgrade", "finalize")
+	l.record(history.Event{Op: history.Finalized, Node: l.Nodes[through].Name}, start)
+}
+
 // Revoke revokes an agent through a node.
 func (l *Lab) Revoke(agent string, through int) {
 	l.t.Helper()

@@ -1,6 +1,7 @@
 """The counting rules, from docs/reference/counting.md and docs/concepts.md alone."""
 
 from collections import defaultdict
+from dataclasses import dataclass
 from functools import lru_cache
 
 from blocks import REVOCATION, STATEMENTS, VOID, Json, Signer, finding_id, micros, read_record
@@ -15,7 +16,7 @@ class Claim:
         self.origin = signer.name
         self.at = micros(request.get("at") or request["default_at"])
         self.own_time = after + 1 if after else self.at
-        self.code_time = micros(request.get("built_at")) or self.at
+        self.code_time = micros(request["built_at"]) + 1 if "built_at" in request else self.at
         self.run: str = request.get("run", "")
         self.key: str = request.get("key", "")
         self.parent_ids: list[str] = sorted(set(request.get("parents", [])))
@@ -59,6 +60,17 @@ def withdrawals(records: frozenset[str]) -> tuple[set[str], list[tuple[str, int,
     return {f[4] for f in fields if f[2] == REVOCATION}, voids
 
 
+@dataclass
+class Date:
+    """When a run was first claimed, and the time that its first live claim gives it, or 0."""
+
+    known: int
+    given: int = 0
+
+    def time(self) -> int:
+        return min(self.known, self.given)
+
+
 class Reckoning:
     """What a node must answer if it holds just these claims and records."""
 
@@ -71,6 +83,13 @@ class Reckoning:
         self.withdrawn: set[Claim] = set()
         for members in self.members.values():
             self._withdraw(members)
+        self.dates: dict[Claim, Date] = {}  # of each observation with a run, in its own finding
+        self.grounds: dict[Claim, frozenset[Claim]] = {}  # the sound roots of each sound statement
+        for members in self.members.values():
+            self._judge_roots(members)
+        for c in sorted(claims, key=lambda c: c.id):
+            if c.kind == "derive" and c not in self.withdrawn:
+                self._ground(c)
         self.standing: set[Claim] = set()
         self.numbers = {finding: self._numbers(members) for finding, members in self.members.items()}
         self.groups = self._groups()
@@ -88,10 +107,13 @@ class Reckoning:
         """Tells whether a list or a watch with this threshold has the finding. They leave links out."""
         return self.numbers[finding][number] >= least and "same_as" not in self.said(finding)
 
+    def _is_void(self, c: Claim) -> bool:
+        return c.origin in self.revoked or any(o == c.origin and a <= c.at <= b for o, a, b in self.voids)
+
     def _withdraw(self, members: list[Claim]) -> None:
         gone = self.withdrawn
         for c in members:
-            if c.origin in self.revoked or any(o == c.origin and a <= c.at <= b for o, a, b in self.voids):
+            if self._is_void(c):
                 gone.add(c)
         until: dict[str, int] = defaultdict(int)
         for r in members:
@@ -108,28 +130,51 @@ class Reckoning:
                 gone.add(c)
                 spent |= {(c.origin, c.key), (c.origin, c.run)}
 
+    def _judge_roots(self, members: list[Claim]) -> None:
+        owners: dict[str, str] = {}
+        dates: dict[str, Date] = {}
+        for c in members:
+            if c.kind != "observe" or self._is_void(c):
+                continue
+            if c.run:
+                self.dates[c] = dates.setdefault(c.run, Date(max(c.at, c.code_time)))
+            if c in self.withdrawn:
+                continue
+            if c.run:
+                dates[c.run].given = dates[c.run].given or c.code_time
+            if not c.run or owners.setdefault(c.run, c.origin) == c.origin:
+                self.grounds[c] = c.roots
+
+    def _ground(self, c: Claim) -> None:
+        sound = [p.statement for p in c.parents if p.statement in self.grounds]
+        if {p.finding for p in sound} == {p.finding for p in c.parents}:
+            self.grounds[c] = frozenset(r for p in sound for r in self.grounds[p])
+
+    def _date(self, c: Claim, dates: dict[str, Date]) -> None:
+        """Notes the runs that a claim is the first to have, or the first to use."""
+        for r in sorted((r for r in c.roots if r in self.dates), key=lambda r: self.dates[r].known):
+            dates.setdefault(r.run, Date(self.dates[r].known))
+        for r in sorted((r for r in self.grounds.get(c, ()) if r.run), key=lambda r: self.dates[r].time()):
+            dates[r.run].given = dates[r.run].given or self.dates[r].time()
+
     def _judge(self, members: list[Claim]) -> tuple[list[Claim], int]:
         """Returns the standing claims and the open count."""
         users: dict[str, set[str]] = defaultdict(set)
-        first: dict[str, int] = {}
+        dates: dict[str, Date] = {}
         standing = []
         for c in members:
-            if c.kind not in STATEMENTS or c in self.withdrawn or any(r.origin != c.origin for r in c.roots):
+            if c.kind not in STATEMENTS or self._is_void(c) or any(r.origin != c.origin for r in c.roots):
                 continue
-            live, needed = c.roots - self.withdrawn, {r.finding for r in c.roots}
-            if {r.finding for r in live} != needed:
-                continue
-            stands = {r.finding for r in live if users[r.run] <= {c.origin}} == needed
-            if stands:
+            self._date(c, dates)
+            live = self.grounds.get(c)
+            if live and {r.finding for r in live if users[r.run] <= {c.origin}} == {r.finding for r in live}:
                 standing.append(c)
-            for r in live:
-                if r.run:
-                    first[r.run] = min(r.code_time, first.get(r.run, r.code_time))
-                    if stands:
+                for r in live:
+                    if r.run:
                         users[r.run].add(c.origin)
         resolved = max((c.at for c in members if c.kind == "resolve" and c not in self.withdrawn), default=0)
-        roots = (r for c in standing for r in c.roots - self.withdrawn)
-        return standing, len({r.origin for r in roots if first.get(r.run, r.code_time) > resolved})
+        roots = (r for c in standing for r in self.grounds[c])
+        return standing, len({r.origin for r in roots if (dates[r.run].time() if r.run else r.code_time) > resolved})
 
     def _numbers(self, members: list[Claim]) -> Json:
         standing, still_open = self._judge(members)

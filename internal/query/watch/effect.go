@@ -53,9 +53,9 @@ type judged struct {
 func steady(s *query.Stage) bool { return !s.Conclusions && !s.Head.Thinned() }
 
 // affectedBy returns the other findings that a retraction may change. The caller has locked the effect, and must not change them.
-func (e *effect) affectedBy(v *query.View) (_ []uint64, err error) {
+func (e *effect) affectedBy(v *query.View, records query.RecordsMark) (_ []uint64, err error) {
 	if !e.hasAffected && e.row.MayAffectOthers() {
-		e.affected, err = v.AffectedBy(&e.row)
+		e.affected, err = v.AffectedBy(&e.row, v.AsOf(records))
 		e.hasAffected = err == nil
 		e.page.grow(8 * len(e.affected))
 	}
@@ -63,10 +63,10 @@ func (e *effect) affectedBy(v *query.View) (_ []uint64, err error) {
 }
 
 // affectedWith lists the findings that a retraction may change, with its own.
-func (e *effect) affectedWith(v *query.View) (tally.Falling, error) {
+func (e *effect) affectedWith(v *query.View, records query.RecordsMark) (tally.Falling, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	affected, err := e.affectedBy(v)
+	affected, err := e.affectedBy(v, records)
 	return query.FallingOf(slices.Concat(affected, []uint64{e.row.Finding})), err
 }
 

@@ -50,7 +50,7 @@ func (r *Row) MayHaveKey() bool { return r.extended && r.States() }
 // MayHaveBuiltAt is true of every observation that has one.
 func (r *Row) MayHaveBuiltAt() bool { return r.extended && r.Kind == claim.Observe }
 
-// MayAffectOthers reports whether the claim may withdraw observations that came before it, and so the conclusions on them.
+// MayAffectOthers reports whether the claim may change the status or the time of statements that came before it, and so the conclusions on them.
 func (r *Row) MayAffectOthers() bool { return r.Role == counting.Retraction || r.spends }
 
 // Where a row's fields lie. A reference has 56 bits, and a distance between seqs 48. At a million

@@ -16,6 +16,7 @@ import (
 type Records interface {
 	Signer(claim.EnrolmentID) (identity.Signer, bool)
 	Withdrawals() uint64
+	CountingLevelAt() uint64
 }
 
 // State is the part of the tally that is kept in memory. It never changes.
@@ -96,7 +97,7 @@ func (t *signerTable) load() error {
 
 // refresh reads the records again.
 func (t *signerTable) refresh() {
-	t.enroller, t.Unknown = counting.NewEnroller(t.records.Withdrawals()), 0
+	t.enroller, t.Unknown = counting.NewEnroller(t.records.Withdrawals(), t.records.CountingLevelAt()), 0
 	for _, id := range t.ids {
 		t.enter(id)
 	}

@@ -1,0 +1,121 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// kinship says how far a change can spread among one finding's claims. A group is the runs and reports that its
+// observations connect, and is known by one of their numbers. No observation bears on one of another group.
+type kinship struct {
+	// towards leads from a name to its group's, and origins has those with an observation in each group.
+	towards map[uint32]uint32
+	origins map[uint32][]uint32
+	// withRuns has the places of each origin's observations that have a run.
+	withRuns map[uint32][]int
+	// repeats has the seqs of the claims that came with a name which was known, and users the origins that have given each name.
+	repeats map[uint64]bool
+	users   map[uint32][]uint32
+
+	// shares leads from each but the first user of a name to an earlier one.
+	// loans leads from the origin of a derivation to that of its roots, which may conclude from it.
+	shares, loans []bond
+	retractions   []uint64
+}
+
+// bond is a claim by which one origin bears on another.
+type bond struct {
+	seq      uint64
+	from, to uint32
+}
+
+func bondsBelow(bonds []bond, end uint64) []bond {
+	return bonds[:sort.Search(len(bonds), func(i int) bool { return bonds[i].seq >= end })]
+}
+
+func with(set []uint32, member uint32) []uint32 {
+	if at, found := slices.BinarySearch(set, member); !found {
+		return slices.Insert(set, at, member)
+	}
+	return set
+}
+
+// link takes in an observation with a run.
+func (k *kinship) link(origin uint32, place int, c *counting.Claim) {
+	if k.towards == nil {
+		k.towards, k.origins, k.withRuns = map[uint32]uint32{}, map[uint32][]uint32{}, map[uint32][]int{}
+		k.users = map[uint32][]uint32{}
+	}
+	k.withRuns[origin] = append(k.withRuns[origin], place)
+	group, other := k.group(c.Run), k.group(cmp.Or(c.Report, c.Run))
+	if len(k.origins[other]) > len(k.origins[group]) {
+		group, other = other, group
+	}
+	if other != group {
+		for _, member := range k.origins[other] {
+			k.origins[group] = with(k.origins[group], member)
+		}
+		k.towards[other] = group
+		delete(k.origins, other)
+	}
+	k.origins[group] = with(k.origins[group], origin)
+	for _, name := range [...]uint32{c.Run, cmp.Or(c.Report, c.Run)} {
+		users := k.users[name]
+		if _, found := slices.BinarySearch(users, origin); !found && len(users) > 0 {
+			k.shares = append(k.shares, bond{c.Seq, origin, users[0]})
+		}
+		k.users[name] = with(users, origin)
+	}
+}
+
+func (k *kinship) group(name uint32) uint32 {
+	for k.towards[name] != 0 {
+		next := cmp.Or(k.towards[k.towards[name]], k.towards[name])
+		k.towards[name], name = next, next
+	}
+	return name
+}
+
+// reach returns the origins whose conclusions one's claims may bear on, among the claims below a seq.
+func (k *kinship) reach(origin uint32, end uint64) (origins lineage.Set) {
+	partners := map[uint32][]uint32{}
+	for _, b := range bondsBelow(k.shares, end) {
+		partners[b.from], partners[b.to] = append(partners[b.from], b.to), append(partners[b.to], b.from)
+	}
+	for queue := []uint32{origin}; len(queue) > 0; queue = queue[1:] {
+		if !origins.Has(queue[0]) {
+			origins.Add(queue[0])
+			queue = append(queue, partners[queue[0]]...)
+		}
+	}
+	return k.withLenders(origins, origin, end)
+}
+
+// reachOf is reach for one claim, as it came.
+func (k *kinship) reachOf(r *tally.Row, origin uint32) lineage.Set {
+	if r.Role != counting.Retraction && !k.repeats[r.Seq] {
+		return nil
+	}
+	return k.reach(origin, r.Seq+1)
+}
+
+func (k *kinship) withLenders(origins lineage.Set, origin uint32, end uint64) lineage.Set {
+	for _, b := range bondsBelow(k.loans, end) {
+		if b.from == origin {
+			origins.Add(b.to)
+		}
+	}
+	return origins
+}
+
+// disputes counts the claims below a seq by which an observation can become a copy, or cease to be one. It is 0 until origins share a name.
+func (k *kinship) disputes(end uint64) int {
+	shares := len(bondsBelow(k.shares, end))
+	retractions, _ := slices.BinarySearch(k.retractions, end)
+	return shares + retractions*Bit(shares > 0)
+}
