@@ -95,3 +95,19 @@ func TestAPagerThatWasStoppedInADisputeWarnsOfADropThatItMissed(t *testing.T) {
 		equal(t, "warnings", n.replays.Load()-before, 1)
 	})
 }
+
+func TestAPagerThatWasAwayForAVoidAndARestartMissesNothing(t *testing.T) {
+	withPagedNode(t, confirmed, func(n *pagedNode) {
+		n.see("noise", 0)
+		n.startPager()
+		n.unseen(func() {
+			second := n.see("bug", 0, 1)
+			time.Sleep(time.Second)
+			must(n.server.Registry.Add(n.lab.Void(second.Agent, 1, uint64(time.Now().UnixMicro()))))
+			time.Sleep(time.Second)
+			n.see("bug", 2)
+			n.restart()
+		})
+		n.want("+bug -bug +bug")
+	})
+}

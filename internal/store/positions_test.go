@@ -169,6 +169,7 @@ func TestAWatchIsGoneIfARestartLostTheOrderOfClaimsAndRecords(t *testing.T) {
 	ingest(t, s, w.observe(2, "x"))
 	w.revoke(w.enrolments[1])
 	must(t, s.Close())
+	must(t, fs.Remove("data/"+arrivalsFile))
 	if watch, err = w.open(fs).Watch(q, watch.Position()); err == nil {
 		_, err = watch.Step()
 	}

@@ -12,6 +12,7 @@ is held.
 **Cause:** after a restart Arrivals.After is not exact. afreshAt (query/watch/afresh.go) then fails canPlace, and replays the old claims under the
 present records. It answers 200, so Pager.Skipping gives no warning either.
 
-**Not fixed yet.** Left to try: keep the records' order with each position through a restart, or answer 410 so that the pager warns.
+**Fix:** the node's record of arrivals already notes each void and revocation with the log's end at the time. A watch now takes their places from
+that, and thinning keeps them, at about 80 bytes each. If a power cut has taken that part of the record, the watch gets 410 and the pager warns.
 
-Its case is `test/open/4246-a-void-and-a-restart-hide-a-rise-and-fall.py`.
+**Test:** `TestAPagerThatWasAwayForAVoidAndARestartMissesNothing`, which failed before, and `TestThinningKeepsWhereAWithdrawalCame`.

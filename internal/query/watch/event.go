@@ -89,7 +89,7 @@ func (w *Watch) event(v *query.View, of *effect, outdated bool) (*Event, error) 
 // overtaken reports whether a finding that is so at a stage makes news again, through the claims and records that have come since.
 func (w *Watch) overtaken(v *query.View, is *query.Finding, s, newest *query.Stage) (bool, error) {
 	for records := w.at.records; records.Withdrawals != v.SignerTable.Applied(); {
-		next, _ := v.Tally.Arrivals.After(records.Withdrawals)
+		next, _ := recordsAfter(v, records.Withdrawals)
 		to, err := v.StageBefore(s.Number, max(s.End, next.Claims))
 		if err != nil {
 			return false, err
