@@ -13,6 +13,4 @@ it has run again, `finalize` is tried once more.
 **Cause:** `newBundles` in internal/cluster/bundle.go signs the new key's address with the release and level of the command, and not with those that
 the node last announced.
 
-**Not fixed yet.** Left to try: go by the release that the node's name last ran, whatever its key.
-
-Its case is `test/open/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.py`.
+**Fix.** Until it has run, a new key has the release that its name last announced. The test is `TestANewKeyHasTheReleaseThatItsNameLastRan`.

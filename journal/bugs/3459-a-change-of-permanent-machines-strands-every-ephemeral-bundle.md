@@ -14,6 +14,6 @@ at once, and reads when it has caught up." (docs/operations.md, which sets no li
 **Cause:** a bundle has only the addresses of the day of its enrolment, `serve` takes no other, and the lab knows only the slot's last machine.
 Admin.Retire in internal/cluster/admin.go does not look at which nodes the slots' bundles name.
 
-**Not fixed yet.** Left to try: let a bundle find the lab through an address that outlasts its machines, or warn at the last retirement.
+**Fix.** `retire` and `revoke node` name each bundle that is left with no permanent node, and the command that makes it again. The test is `TestTheRetirementThatStrandsAnEphemeralBundleNamesIt`.
 
-Its case is `test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py`.
+That ends the silence, and no more. The old bundle cannot be made to join: it knows no address that answers, and the lab does not know its machine's. Refusing the retirement would keep dead machines on the roster.

@@ -1,5 +1,5 @@
 # 4032. A rekey or a move is taken for a refill
 
-Found by a model that tested from outside. Older retractions then got 410. No refill is noted now unless a peer has seen a later state of that disk. The case was not run again.
+Found by a model that tested from outside. Older retractions then got 410. No refill is noted now unless a peer has seen a later state of that disk.
 
-It has no Go test yet. [The design](../design/counting-only-on-evidence.md) has the rules and their costs.
+The test is `TestOnlyADiskThatHasLostSomethingIsRefilled`. [The design](../design/counting-only-on-evidence.md) has the rules and their costs.

@@ -13,6 +13,4 @@ later.
 **Cause:** holds.Advance forgets a hold that is not renewed, though the node knows that it has a part. SetHold and the tool say nothing when the
 release reaches nobody.
 
-**Not fixed yet.** Left to try: send a finding's resolves before its witnesses.
-
-Its case is `test/open/long/4154-a-split-during-a-restore-pages-resolved-bugs.py`.
+**Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), and a node ends it only once it has all of the restore. The test is `TestAHoldLastsUntilItsRestoreHasEnded`.

@@ -12,7 +12,8 @@ anything.
 **Cause:** a snapshot of de97a1f has no bookmark, so provenBy is false. The claims that expired since are Lacking, and run.bookmark then records none
 either, for good.
 
-**Not fixed yet.** Left to try: accept a snapshot of the last release only on evidence that its missing claims have expired, which no node has. Until
-then the way out is one run with `--assume-expired`.
+**Not fixed.** We built a proof for nodes that place no bookmark: [a store that is still open](../design/lost-or-expired.md) has lost nothing. It ended 4063, but an upgrade restarts the node, and a snapshot of de97a1f names no opening.
+Take two histories: in one the claims expired, and in the other every node went back to an image from before them, and the horizon then passed. de97a1f records nothing in the snapshot or the store that tells them apart, and believing the second is 3200.
+The way out is one run with `--assume-expired`, which the error and the notes on upgrading name.
 
 Its case is `test/open/4156-after-an-upgrade-every-backup-fails.py`.

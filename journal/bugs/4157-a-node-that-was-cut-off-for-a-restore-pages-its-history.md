@@ -13,6 +13,4 @@ later.
 **Cause:** a watch leaps only over what came while its node held a hold (holds.Restored). Word of a hold is told for 30 s after its end, so a later
 node follows the claims one by one.
 
-**Not fixed yet.** Left to try: send a finding's resolves before its witnesses.
-
-Its case is `test/open/long/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.py`.
+**Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), and each pull begins with word of it, however long ago it ended. The test is `TestANodeThatMissedARestoreKnowsWhereItsClaimsCame`.

@@ -13,6 +13,7 @@ through an upgraded node.
 **Cause:** Mesh.SetHold gives up after 3 s if a node has not heard, and the reply says only whether this node is held. Nothing checks the peers'
 releases.
 
-**Not fixed yet.** Left to try: refuse to restore while a node runs the last release.
+**Fix.** `restore` brings no claim into a serving lab in which nodes of both releases run, and names those to upgrade. The test is `TestNoClaimIsRestoredWhileARunningNodeWouldIgnoreTheHold`.
 
-Its case is `test/open/4158-a-node-of-the-last-release-serves-half-a-restore.py`.
+The first draft went by the whole roster, as `finalize` does. One dead machine then stopped a restore, which `TestAReleasedExportKeepsItsVoidsAndWithholdings` showed.
+So a node of the last release that is down for the restore, and returns without an upgrade, can still page what it then pulls. That release does so in a lab of its own too.

@@ -11,6 +11,4 @@ coverage, with no warning, and resolved bugs page.
 
 **Cause:** the hold lapses, and the restore sends a finding's witnesses and its resolve in different requests.
 
-**Not fixed yet.** Left to try: send a finding's resolves before its witnesses.
-
-Its case is `test/open/long/4160-a-killed-restore-pages-resolved-bugs-after-30-s.py`.
+**Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md). It lasts until the restore is run again or abandoned. The tests are `TestAStoppedRestoreHoldsReadsUntilItIsRunAgain` and the script `restore-abandon`.

@@ -13,6 +13,5 @@ a restore exits 0 and reopens the fixed bug.
 **Cause:** run.settle mends a tear only if the next pass is proven. Without a bookmark that pass keeps the witnesses as Lacking, and calls the
 snapshot Steady.
 
-**Not fixed yet.** Left to try: refuse to write a snapshot that a drop has crossed on a node of the last release.
-
-Its case is `test/open/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.py`.
+**Fix.** A node that places no bookmark [proves expiry by its open store](../design/lost-or-expired.md), so the next pass mends the tear. A run that can prove nothing, on any release, starts over from the last snapshot after a drop.
+The tests are `TestANodeWithNoBookmarksProvesExpiryUntilItRestarts` and `TestNoDropCutsAcrossASnapshotThatLacksClaims`.

@@ -14,6 +14,5 @@ A 201 is lost only with both of its disks.
 **Cause:** TLS.Peer refuses any key of another founding (View.apart), even one that this lab's operator has restored and then retired, which is what
 ErrOtherFounding tells him to do. CONTROL rekeys the machine instead.
 
-**Not fixed yet.** Left to try: let a retired key of the earlier founding connect, to hand over alone.
-
-Its case is `test/open/long/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.py`.
+**Fix.** A retirement names its founding, and a node links with a founding that has retired it. [The design](../design/a-survivor-hands-over.md) says how it learns of that, and what keeps a rehearsal out.
+The test is `TestOnlyAStrandedSurvivorLinksWithTheFoundingThatRetiredIt`.

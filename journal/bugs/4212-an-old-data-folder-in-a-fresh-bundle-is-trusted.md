@@ -14,6 +14,5 @@ until it has caught up" (docs/guarantees.md).
 **Cause:** manifest.Judge takes `copied` from the outer copy alone, and `putBack` needs one. An inner copy that is Trusted, with the outer one
 missing, gives no doubt. With one disk lost it likewise makes a majority. CONTROL puts back the manifest beside `data/` too.
 
-**Not fixed yet.** Left to try: doubt a trusted `data/` that has no manifest beside it.
-
-Its case is `test/open/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.py`.
+**Fix.** A store whose folder shows no sign of having run is an old disk. The first draft also doubted a `data/` that was renamed into a new key's bundle, which `TestAWipedNodeWaitsForPeersThatAreBeingRekeyed` does. That is now doubted only if it is a copy.
+The tests are `TestAStoreInAFolderThatHasNeverRunIsDoubted` and `TestJudge`. [The design](../design/counting-only-on-evidence.md) has the cost.

@@ -12,6 +12,5 @@ other manifest is sound.
 **Cause:** Judge sets Lost when the outer copy does not say what was flushed, and Blank is now `Lost && !Trusted`, however much the store holds. A
 blank disk with no peer waits for `found --again`, which needs the authority's key. CONTROL spoils `data/manifest` instead.
 
-**Not fixed yet.** Left to try: take what was flushed from the sound manifest.
-
-Its case is `test/open/4216-a-lone-node-with-a-bad-manifest-answers-nothing.py`.
+**Fix.** After a clean stop the inner manifest too says where the log ends. If the log reaches that, nothing is lost: the disk is only doubted, and a lone node admits itself.
+After a kill the damaged file was the only record of the last flushes, so that still waits for the operator. The test is `TestJudge`.

@@ -13,6 +13,4 @@ docs/guarantees.md allows it for several machines, and then only at partial `con
 **Cause:** Table.Judge lets one Unproven disk make up for blank ones (n.level+n.unproven), and every debt ends once all have met. The history looks
 like two lost disks and a reboot, so a fix costs that one a `found --again`. CONTROL remounts the disk as it was.
 
-**Not fixed yet.** Left to try: let no unproven disk make up for blank ones, at the cost of a `found --again` after two lost disks and a reboot.
-
-Its case is `test/open/4219-an-old-image-ends-the-wait-for-a-restore.py`.
+**Fix.** The disks of one rebooted machine make up for no blank one, just as they make no majority. The test is `TestWhichDisksEndTheWaitOfBlankOnes`. [The design](../design/counting-only-on-evidence.md) has the cost.

@@ -12,6 +12,5 @@ whole lab.
 **Cause:** Table.Judge holds an Old disk back only if n.blank > 0, and de97a1f sends no Heartbeat.Blank, though it does send Lacking. CONTROL upgrades
 all three.
 
-**Not fixed yet.** Left to try: take an earlier release's `Lacking` for a blank disk.
-
-Its case is `test/open/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.py`.
+**Fix.** An untrusted node of an earlier release is taken to be blank. `Lacking` would not do, since it ends once that node has met the old copy. If its disk is only old, it admits itself, and the upgraded node follows.
+The test is `TestWhichDisksEndTheWaitOfBlankOnes`.

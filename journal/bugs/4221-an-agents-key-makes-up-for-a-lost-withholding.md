@@ -12,6 +12,5 @@ its folder. It starts cut off, and an agent reads the claim with stale=true.
 
 **Cause:** CheckRecords and Mesh.lacksRecords compare only how many records there are. CONTROL leaves the new agent out.
 
-**Not fixed yet.** Left to try: compare which records are held, and not how many.
-
-Its case is `test/open/4221-an-agents-key-makes-up-for-a-lost-withholding.py`.
+**Fix.** The manifest keeps when the newest record was issued, with the number and the sum of the ids up to then. No later record counts towards those, and no single earlier one can take a lost one's place.
+A list of every id would be exact, but takes megabytes at each save in an old lab. So two or more earlier records that the node never had can still hide one that it has lost. The test is `TestNoOtherRecordMakesUpForALostOne`.

@@ -4,6 +4,7 @@ Found by a model that tried to break the second round of fixes, before any relea
 
 **Cause.** `isHistory` takes those claims for the restore's. The rule stays, since without it a restore pages every resolved bug.
 
-**Fix.** Not fixed yet. Left to try: record which claims the restore brought, and pass over only those.
+**Fix.** A [hold](../design/holding-reads-for-a-restore.md) records the span of the clocks that its restore brought. A watch passes over a finding only if what it gained from each node lies in that span.
+A cut-off node's bug is still passed over if it was confirmed and resolved within that very span, and its node heals during the restore.
 
-**Test.** `test/open/4271-a-heal-during-a-restore-is-taken-for-history.py`, which is expected to fail.
+**Test.** `TestAWatchPassesOverOnlyTheFixedBugsOfARestore`.

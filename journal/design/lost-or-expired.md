@@ -31,13 +31,15 @@ The run waits up to 3 s for a peer to take its bookmark, or replacing the node j
 Without the proof nothing is left out. The claims count as *lacking*, as young ones always did. So each run fails, a forget keeps the last snapshot that lacked nothing, `--latest` has them, and an older release's forget keeps them too. There is no separate notion of a doubt.
 Such a snapshot carries its unproved bookmarks on, so the failures end by themselves when a node that was only behind, or away, catches up. A whole restore gives the node a bookmark named after the snapshot, and those that the snapshot's node had. Otherwise there is `--assume-expired`, which covers no claim that the horizon has yet to pass.
 
+A node of the last release places no bookmark. But it opens its store again whenever that loses a claim, and refuses the `as_of` of any other opening. So such a snapshot keeps its `as_of` (key 140), and a node that still takes that has lost none of its claims (4063, 4163).
+
 The horizon only refuses: a young claim that is missing is lacking whatever the bookmarks say.
 
 ## Cost
 
 - A snapshot gains the optional keys 90 (bookmarks), 91 (since which number it is complete), 92 (no drop came), 93 (records are lacking), 94 (after which number it began) and 95 (its node's other bookmarks), and a section 90 (its lowest clock). Its version stays 1.
 - A heartbeat has up to 8 bookmarks of 16 bytes. A manifest, and a link's heartbeats for its first 30 s, have up to 64. Each run makes every node flush and save its manifest, at most once a second. This was not measured in a large lab.
-- A snapshot of the last release has no bookmark, and a node of that release places none. If a drop comes between such a run and the next, that fails until one has `--assume-expired` (4156). Believing the horizon for that one run would be 3200 again.
+- A snapshot of the last release has no bookmark, and a node of that release places none. If a drop comes between such a run and the next, and that release made the first or the node has restarted, the next fails until one has `--assume-expired` (4156). Believing the horizon for that one run would be 3200 again.
 - If 64 other processes place bookmarks between two runs of one folder, no node can prove its last. Nor can a lab that was restored from an export.
 - A node that is still behind the last run's node after 3 s fails the run. It used to warn.
 
