@@ -6,7 +6,7 @@ Models that tested from outside made a lab answer as whole after it had lost eve
 | Rule | Cost |
 | --- | --- |
 | Every lost disk is blank, however much it holds. No ephemeral or old disk ends a loss. | A lab with no sound permanent disk waits for `restore` or `found --again`. That includes a lab of one with a flipped bit, or with an outer manifest that is damaged after a kill (4216). |
-| Nor do the disks of one rebooted machine (4219). | If every other machine's disk is lost, one reboot costs a `found --again`. That is one lost disk in a lab of two, or in a lab on one machine. |
+| Nor do the disks of one rebooted machine (4219). | If every other machine's disk is lost, one reboot costs a `found --again`. That is one lost disk in a lab of two. A lab on one machine is spared, since nothing would show its old image anyway. |
 | A `data/` in a folder that has never run is old (4212). | A node whose outer manifest is deleted counts for nothing until it has caught up. |
 | A refilled node owes until it has met all. Of rebooted machines, one may. | A lower `connected` while any node is down. Reads go by `reached`. Two optional fields in a heartbeat. |
 | An earlier release is told that a node which owes is untrusted, while the others are a majority. | Past that, and for a refilled node of that release, the old fault stays until the upgrade. |

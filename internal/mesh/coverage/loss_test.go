@@ -11,12 +11,16 @@ import (
 	"tallowreach.example/echomem/internal/mesh/roster"
 )
 
-// meeting returns the table of the first of some disks, once it has met the others. Each is on a machine of its own.
-func meeting(t *testing.T, disks []string) *coverage.Table {
+// meeting returns the table of the first of some disks, once it has met the others. Each is on a machine of its own, unless all share one.
+func meeting(t *testing.T, disks []string, oneMachine bool) *coverage.Table {
 	lab := identitytest.NewLab(t)
 	self := lab.AddNode("n0", "n0:7401").Enrolment()
 	for i := 1; i < len(disks); i++ {
-		lab.AddNode(fmt.Sprint("n", i), fmt.Sprint("n", i, ":7401"))
+		address := fmt.Sprint("n", i, ":7401")
+		if oneMachine {
+			address = fmt.Sprint("n0:", 7401+i)
+		}
+		lab.AddNode(fmt.Sprint("n", i), address)
 	}
 	r := roster.New(lab.Registry().View(), self)
 	table := coverage.New(time.Hour, r, disks[0] == "rebooted")
@@ -52,13 +56,21 @@ func TestWhichDisksEndTheWaitOfBlankOnes(t *testing.T) {
 		"blank blank copy": false, "copy blank blank": false, "blank blank rebooted": false, "rebooted blank blank": false,
 		"copy earlier-release earlier-release": false,
 	} {
-		table := meeting(t, strings.Fields(disks))
+		table := meeting(t, strings.Fields(disks), false)
 		if v := table.Judge(time.Hour); v.Earned != want || !want && !strings.Contains(v.Reason, "found --again") {
 			t.Errorf("%s: it has earned trust: %t; %s", disks, v.Earned, v.Reason)
 		}
 		table.Found()
 		if v := table.Judge(time.Hour); !v.Earned {
 			t.Errorf("%s: on the operator's word: %s", disks, v.Reason)
+		}
+	}
+}
+
+func TestALabOnOneMachineOutlastsARebootAndALostDisk(t *testing.T) {
+	for disks, want := range map[string]bool{"blank rebooted rebooted": true, "rebooted rebooted blank": true, "blank blank copy": false} {
+		if v := meeting(t, strings.Fields(disks), true).Judge(time.Hour); v.Earned != want {
+			t.Errorf("%s: it has earned trust: %t; %s", disks, v.Earned, v.Reason)
 		}
 	}
 }
