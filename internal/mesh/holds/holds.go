@@ -96,7 +96,6 @@ func (t *Table) End(name string) (ended bool) {
 			ended = true
 		}
 	}
-	t.saver.Hurry()
 	return ended
 }
 
@@ -141,6 +140,7 @@ func (t *Table) add(name, began uint64, brings manifest.Clocks) *hold {
 func (t *Table) end(h *hold) {
 	h.Ended, h.roster = true, nil
 	t.tellAgain(h)
+	t.saver.Hurry()
 	t.announce()
 }
 

@@ -21,8 +21,7 @@ type hold struct {
 	node *client.Client
 	// names has the restore's own, and then those of any others that bring no more than it does.
 	names []string
-	// serving is set if the node answered reads as the restore began. unaware then names the nodes that would ignore the hold.
-	serving bool
+	// unaware names the nodes that would ignore it, if the lab answered reads as the restore began.
 	unaware []string
 	// placed is set once the lab may have it, waived if the restore goes on without, and sentAll once there are no more claims.
 	placed, waived, sentAll bool
@@ -30,18 +29,20 @@ type hold struct {
 
 // newHold must come before any record is restored, since those bring back a lost lab's nodes.
 func newHold(ctx context.Context, node *client.Client, start client.Status, names []string) (*hold, error) {
-	h := &hold{node: node, names: names, serving: start.State == client.Ready}
-	if !h.serving || start.FeatureLevel >= holdsLevel {
+	h := &hold{node: node, names: names}
+	if start.FeatureLevel >= holdsLevel {
 		return h, nil
 	}
 	roster, err := node.RosterHealth(ctx)
 	nodes := slices.DeleteFunc(roster.Nodes, func(n client.Member) bool { return n.Health == client.Silent }) // a dead machine stops no restore
+	serving := start.State == client.Ready
 	for _, n := range nodes {
+		serving = serving || n.Health == client.OK
 		if n.FeatureLevel < holdsLevel {
 			h.unaware = append(h.unaware, n.Name)
 		}
 	}
-	if len(h.unaware) == len(nodes) { // no upgrade has begun, so the lab restores as its own release does
+	if !serving || len(h.unaware) == len(nodes) { // a lab whose upgrade has not begun restores as its own release does
 		h.unaware = nil
 	}
 	slices.Sort(h.unaware)
@@ -57,10 +58,10 @@ func (h *hold) place(ctx context.Context, earliest, latest uint64) error {
 			"upgrade each first", strings.Join(h.unaware, ", "))
 	}
 	_, err := h.node.HoldReads(ctx, h.names[0], earliest, latest)
-	switch refused := client.TypeOf(err) == client.ProblemNotOperator; {
-	case refused && h.serving:
-		return fmt.Errorf("the lab is answering reads, and must hold them back until the restore is whole: %w", err)
-	case refused, client.StatusCode(err) == http.StatusNotFound: // the latter is from a node that is yet to be upgraded
+	switch {
+	case client.TypeOf(err) == client.ProblemNotOperator:
+		return fmt.Errorf("the lab must hold back its reads until the restore is whole: %w", err)
+	case client.StatusCode(err) == http.StatusNotFound: // the node is yet to be upgraded
 		h.waived = true
 		return nil
 	}

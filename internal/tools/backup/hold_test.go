@@ -17,11 +17,12 @@ func TestNoClaimIsRestoredWhileARunningNodeWouldIgnoreTheHold(t *testing.T) {
 	}{
 		"upgraded":            {client.Member{FeatureLevel: holdsLevel, Health: client.OK}, client.Ready, false},
 		"not upgraded":        {client.Member{FeatureLevel: holdsLevel - 1, Health: client.OK}, client.Ready, true},
+		"alone in answering":  {client.Member{FeatureLevel: holdsLevel - 1, Health: client.OK}, client.CatchingUp, true},
 		"dead":                {client.Member{FeatureLevel: holdsLevel - 1, Health: client.Silent}, client.Ready, false},
 		"in a lab that waits": {client.Member{FeatureLevel: holdsLevel - 1, Health: client.Behind}, client.CatchingUp, false},
 	} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_ = json.NewEncoder(w).Encode(map[string]any{"nodes": []client.Member{{FeatureLevel: holdsLevel, Health: client.OK}, c.other}})
+			_ = json.NewEncoder(w).Encode(map[string]any{"nodes": []client.Member{{FeatureLevel: holdsLevel, Health: client.Behind}, c.other}})
 		}))
 		t.Cleanup(node.Close)
 		h, err := newHold(t.Context(), client.New(node.URL, "token"), client.Status{State: c.state, FeatureLevel: holdsLevel - 1}, []string{"a backup"})
