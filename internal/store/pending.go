@@ -64,7 +64,7 @@ func (s *Store) free() int64 {
 // PurgePending discards one origin's waiting blocks or, for "", all of them, and returns how many.
 // If even the reserve's room would not do for that, it gives ErrFull and discards none.
 func (s *Store) PurgePending(origin string) (purged int, err error) {
-	needed := s.pool.RoomToDrop(origin)
+	needed, latest := s.pool.RoomToDrop(origin), s.pool.Latest(origin)
 	purge := func() error {
 		if needed > s.free() {
 			return ErrFull
@@ -80,6 +80,9 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 		err = compactHost{s}.WithReserve(purge)
 	} else {
 		err = purge()
+	}
+	if purged > 0 {
+		s.notePurged(latest)
 	}
 	return purged, err
 }

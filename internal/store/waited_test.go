@@ -52,3 +52,21 @@ func TestOnlyAnOldCopyThatNothingYoungAwaitsIsDiscarded(t *testing.T) {
 	must(t, err)
 	w.equal("what is held", held, []Status{0, Pending, Pending, Pending})
 }
+
+func TestOnlyWhatWasNeitherPurgedNorHasLapsedIsUnexplained(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, parent := w.open(fs), w.observe(0, "s")
+	purged := w.relay(1, parent)
+	old := w.relay(2, purged)
+	lost := w.relay(3, old)
+	held := w.relay(0, lost)
+	ingest(t, s, purged)
+	_, err := s.PurgePending("")
+	must(t, err)
+	s = w.open(fs.Crash(nil))
+	ingest(t, s, held)
+	ids := []claim.ID{purged.id, old.id, lost.id, held.id}
+	w.equal("with no policy", s.Unexplained(ids), ids[1:3])
+	s.SetLapsed(func(clock uint64) bool { return clock <= old.id.Clock() })
+	w.equal("with a horizon", s.Unexplained(ids), ids[2:3])
+}

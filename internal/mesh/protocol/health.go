@@ -18,3 +18,5 @@ func (m *Machine) Notices() map[string]string { return m.health.Notices() }
 
 // Witnesses is health.Witnesses.
 func (m *Machine) Witnesses() []links.ID { return m.health.Witnesses() }
+
+func (h host) ProcessOf(key uint64) uint64 { return h.health.ProcessOf(key) }

@@ -15,6 +15,14 @@ func (s *memStore) Outlived(ids []claim.ID) []claim.ID {
 	})
 }
 
+// Unexplained takes any claim that this disk has had, and has no more, for purged.
+func (s *memStore) Unexplained(ids []claim.ID) []claim.ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id claim.ID) bool {
+		c := s.node.w.byID[id]
+		return s.holds(c) || s.waits(c) || s.claim(c).publishedAt >= s.node.replacedAt || id.Clock() < s.cut.Horizon
+	})
+}
+
 func (s *memStore) DiscardCopies(ids []claim.ID) {
 	for _, id := range ids {
 		if c := s.node.w.byID[id]; s.cached(c) {
@@ -65,4 +73,20 @@ func TestAHolderThatSleptDiscardsOnlyTheCopyOfWhatHasExpired(t *testing.T) {
 	w.within(grace, "discarded", func() error { return unless(!holder.store.waits(expired)) })
 	w.awaitCut(2 * grace)
 	w.must(unless(holder.store.waits(last)))
+}
+
+// The image is from the present epoch, so the node cannot know that it has lost anything.
+func TestAHolderCopiesWhatARolledBackNodeHasLost(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{2, 12} {
+		w := running(t, setup{nodes: nodes})
+		home := w.all[nodes/2]
+		putBack := home.image()
+		c := w.orphans(home, 1)[0]
+		holder := w.onlyHolder(c, home)
+		putBack()
+		home.cutPower()
+		home.start()
+		w.copiedAgain(15*time.Second, holder, c)
+	}
 }

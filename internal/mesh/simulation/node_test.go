@@ -27,6 +27,8 @@ type node struct {
 	peer  identity.Node
 	store *memStore
 	state protocol.State
+	// replacedAt is when its disk was last wiped or put back.
+	replacedAt time.Duration
 	// bundle, if set, has its records in place of the lab's registry. They are old.
 	bundle *identity.Registry
 	// skew is how far its wall clock is out. Its monotonic clock starts afresh at each start.
@@ -173,6 +175,7 @@ func (n *node) wipe() { n.replaceDisk(nil, protocol.State{}) }
 func (n *node) replaceDisk(log []int32, state protocol.State) {
 	n.kill()
 	lost := n.store
+	n.replacedAt = n.w.now
 	n.store, n.state, n.holds = newStore(n, log), state, nil
 	if n.peer.Ephemeral { // its disk was promised to nobody
 		return

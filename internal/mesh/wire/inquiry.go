@@ -6,10 +6,18 @@ import "tallowreach.example/echomem/claim"
 type Inquiry struct{ IDs []claim.ID }
 
 // Expired answers with those that the sender has accepted, and that have since expired.
-type Expired struct{ IDs []claim.ID }
+type Expired struct {
+	IDs []claim.ID
+	// Lacked are those that it does not hold, though it knows of no purge or expiry that took them.
+	Lacked []claim.ID
+}
 
 func (*Inquiry) kind() kind { return kindInquiry }
 func (*Expired) kind() kind { return kindExpired }
 
 func (m *Inquiry) fields(c *codec) { c.ids(1, &m.IDs) }
-func (m *Expired) fields(c *codec) { c.ids(1, &m.IDs) }
+
+func (m *Expired) fields(c *codec) {
+	c.ids(1, &m.IDs)
+	c.ids(2, &m.Lacked)
+}

@@ -38,7 +38,7 @@ type Audit struct {
 	pass            *pass
 	dials           peers.Backoff
 	absence         absence
-	// Inquiry is given the old copies that each audit finds.
+	// Inquiry is given the copies that each audit finds cause to ask about.
 	Inquiry Inquiry
 }
 
@@ -82,9 +82,9 @@ func (a *Audit) Open() bool { return len(a.open) > 0 }
 // Listing reports whether the pool is being read.
 func (a *Audit) Listing() bool { return a.listing }
 
-// Outdated reports whether the roster or the horizon has changed since the last audit began, or a node has gone away.
+// Outdated reports whether the roster or the horizon has changed since the last audit began, or a node has gone away or restarted.
 func (a *Audit) Outdated() bool {
-	return a.roster != a.links.Roster().Hash || a.horizon != a.own().Horizon || a.absence.grown()
+	return a.roster != a.links.Roster().Hash || a.horizon != a.own().Horizon || a.absence.grown() || a.Inquiry.hasNews()
 }
 
 // Due reports whether an audit may begin, for a cause or for none.
@@ -96,35 +96,38 @@ func (a *Audit) Due(cause bool) bool {
 	return a.links.Due(a.beganAt + gap)
 }
 
-// Begin lists the pending claims that were published here or adopted, and the copies of those whose node is away or has left the
+// Begin lists the pending claims that were published here or adopted, and the copies of those whose node lacks them, is away or has left the
 // roster. If listed is not nil, those claims count as under-replicated until they are vouched for, and it is then told how many the last audit left.
 func (a *Audit) Begin(listed func(stillOpen uint64)) {
 	r, horizon := a.links.Roster(), a.own().Horizon
 	a.listing, a.beganAt, a.roster, a.horizon = true, a.links.Now(), r.Hash, horizon
 	away := a.absence.take()
+	unheard, lacked := a.Inquiry.take()
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
 		ours := !p.Copy || p.Node == r.Self.Name || r.RankOf(home) == r.Len()
 		ours = ours || home.Ephemeral && !r.Self.Ephemeral // its node may have vanished
 		ours = ours || away[p.Node]
+		ours = ours || lacked[p.ID]
 		// A node that has just lost a peer may be cut off from the parent of an old copy, which has been accepted and has expired.
 		return ours && (listed == nil || p.ID.Clock() >= horizon)
 	}
-	byOrigin, old, oldCopies, before := queues{}, queues{}, queues{}, map[*peers.Peer]uint64{}
+	byOrigin, old, doubtful, before := queues{}, queues{}, queues{}, map[*peers.Peer]uint64{}
 	for _, p := range a.peers.All() {
 		before[p] = p.Vouched
 	}
 	var err error
 	a.links.Work(func() {
 		_, err = a.store.ScanPool(0, func(p store.Pooled) bool {
-			if p.Copy && p.ID.Clock() < horizon && !away[p.Node] {
-				oldCopies.push(p.Node, p.ID)
+			if p.Copy && (p.ID.Clock() < horizon || unheard[p.Node] != 0) && !away[p.Node] {
+				doubtful.push(p.Node, p.ID)
 			}
 			if !p.Copy && p.ID.Clock() < horizon {
 				old.push(p.Origin, p.ID)
 			} else if answersFor(p) {
 				byOrigin.push(p.Origin, p.ID)
 			}
+			delete(lacked, p.ID)
 			return true
 		})
 	}, func() {
@@ -132,7 +135,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 		if err != nil {
 			return
 		}
-		a.Inquiry.begin(oldCopies)
+		a.Inquiry.begin(doubtful, unheard, lacked)
 		stillOpen := a.UnderReplicated()
 		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(old, true)...), nil
 		for _, p := range a.peers.All() {

@@ -1,5 +1,5 @@
 // Package pending looks after the claims that wait for a parent, which no pull carries. An Audit keeps a second copy of
-// each, a Reclaim fetches those back after a loss, and an Inquiry ends those whose claims have expired.
+// each, a Reclaim fetches those back after a loss, and an Inquiry finds out which of them their own nodes no longer have.
 package pending
 
 import (
@@ -15,7 +15,15 @@ type Store interface {
 	peers.Store
 	ScanPool(from uint32, visit func(store.Pooled) bool) (next uint32, err error)
 	Outlived(ids []claim.ID) []claim.ID
+	Unexplained(ids []claim.ID) []claim.ID
 	DiscardCopies(ids []claim.ID)
+}
+
+// Host is what they need of the rest of the protocol.
+type Host interface {
+	peers.Host
+	// ProcessOf is that of package health.
+	ProcessOf(key uint64) uint64
 }
 
 // node is what all three work with. own is that of package cuts.
@@ -27,8 +35,8 @@ type node struct {
 }
 
 // New returns a node's Audit and its Reclaim. found is told of the claims that come back, which have yet to be vouched for.
-func New(t *links.Table, set *peers.Set, s Store, host peers.Host, found func(claims uint64)) (*Audit, *Reclaim) {
+func New(t *links.Table, set *peers.Set, s Store, host Host, found func(claims uint64)) (*Audit, *Reclaim) {
 	n := node{t, set, s, host.Own}
-	audit := &Audit{node: n, absence: absence{links: t, host: host, startedAt: t.Now()}, Inquiry: Inquiry{node: n}}
+	audit := &Audit{node: n, absence: absence{links: t, host: host, startedAt: t.Now()}, Inquiry: newInquiry(n, host)}
 	return audit, &Reclaim{node: n, found: found, called: map[string]bool{}}
 }
