@@ -18,7 +18,14 @@ type memory struct {
 // The lived time is saved at least this often, and as soon as it falls. To lose some only puts a drop off.
 const saveLivedEvery = time.Minute
 
+// Dates returns the record of the dates that nodes have given.
+func (c *Collector) Dates() *Dates { return c.dates }
+
 func (c *Collector) recall() {
+	began := time.Now()
+	c.dates = NewDates(c.store.Manifest().Record().Dates, func() time.Duration { return time.Since(began) }, c.policy, func(d manifest.Dates) error {
+		return c.store.Manifest().Update(func(r *manifest.Record) { r.Dates = d })
+	})
 	c.memory.sure.Store(c.Lived().Sure)
 	c.memory.abandoned.Store(c.store.Manifest().Record().Abandoned)
 	if kept := c.store.Manifest().Record().Kept; kept.Cut == c.Cut().name() {
@@ -71,6 +78,15 @@ func (c *Collector) Floor() uint64 {
 	return uint64(max(0, c.memory.sure.Load()-slack(policy)))
 }
 
+// Outlived returns the clock before which this node has lived to see claims grow old, whatever the lab's time is now, or 0.
+func (c *Collector) Outlived() uint64 {
+	policy := c.policy()
+	if policy.AtLeast == 0 {
+		return 0
+	}
+	return uint64(max(0, c.memory.sure.Load()-policy.AtLeast.Microseconds()))
+}
+
 // Abandoned returns the furthest horizon that the lab is known to have reached and then left, or 0. Claims from before it may have gone.
 func (c *Collector) Abandoned() uint64 {
 	if cut := c.Cut(); cut.Policy < c.policy().Loosened {
@@ -89,6 +105,7 @@ func (c *Collector) NoteAbandoned(horizon uint64) {
 // retreat leaves the store's cut for none.
 func (c *Collector) retreat() error {
 	c.log.Info("the horizon has gone back to none", "from", timeOf(c.Cut().Horizon))
+	c.NoteAbandoned(c.Cut().Horizon)
 	abandoned := c.Abandoned()
 	_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Abandoned = abandoned }) // or else KeepLived does
 	return c.store.SetNote(noteOf(Cut{}, nil))
