@@ -17,11 +17,15 @@ const sameMoment = 5 * time.Second
 
 // A clock dates all that an import publishes by when the import began, and not by how far it has got.
 // A run goes to its earliest claim, so of agents that import the same files at once, one is first with every run.
-type clock struct{ next time.Time }
+type clock struct {
+	next time.Time
+	// fixed says that it stays, however old it is.
+	fixed bool
+}
 
 // begin is called before each item. A live one may be newer than the import.
 func (c *clock) begin(now time.Time, live bool) {
-	if now = now.Round(0); now.Sub(c.next) > oldestDate || live && now.After(c.next) {
+	if now = now.Round(0); now.Sub(c.next) > oldestDate && !c.fixed || live && now.After(c.next) {
 		c.next = now
 	}
 }
@@ -33,7 +37,7 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 	now := time.Now()
 	var order []int
 	for i, item := range round {
-		if item.Request != nil {
+		if item.Request != nil && !item.again {
 			order = append(order, i)
 		}
 	}
@@ -62,7 +66,7 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 			}
 			c.begin(item.read, news)
 		}
-		round[i].date = c.next
+		round[i].date, round[i].again = c.next, c.fixed
 		if item.observed == nil {
 			c.next = c.next.Add(time.Microsecond)
 		}

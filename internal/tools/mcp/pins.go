@@ -23,7 +23,7 @@ type pins struct {
 	recent[pin]
 }
 
-func digestOf(request client.Request) digest {
+func digestOf(request any) digest {
 	encoded, _ := json.Marshal(request) // cannot fail: the request was decoded from JSON
 	return sha256.Sum256(encoded)
 }
