@@ -1,0 +1,134 @@
+package publish
+
+import (
+	"math"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/query"
+)
+
+// Counts order a resolve and an observation by their dates. So a resolve from a fast clock would hide what is seen after it, and so
+// would any resolve from an observer whose clock is slow. But a node knows what it had heard by the time of a request. It dates an
+// observation just after such a resolve, and a further resolve just after such observations. A time that the agent chose never moves.
+
+// A date moves by whole strides, in microseconds. So requests keep different dates, and a retry knows its earlier attempt's. It is
+// prime, since some clocks count in milliseconds.
+const stride = 65_521
+
+// strideAfter returns the first date after a bound that is so many strides from at, which is no later than that.
+func strideAfter(at, bound uint64) uint64 { return at + ((bound-at)/stride+1)*stride }
+
+// followResolves moves a signed draft's date, if it needs that or an earlier attempt had it, and signs it again.
+func (s *sealer) followResolves(p *Outcome, r *Draft) error {
+	ahead, resolvedAt, err := s.resolvesAhead(p, r)
+	if len(ahead) == 0 || err != nil {
+		return err
+	}
+	if made, err := s.wasMade(p, r); made || err != nil {
+		return err
+	}
+	at, err := s.earlierMove(r, ahead)
+	if at == 0 && err == nil {
+		at, err = s.dateAfter(r, ahead, resolvedAt)
+	}
+	if at == 0 || err != nil {
+		return err
+	}
+	given := r.At
+	if r.At = at; s.moved != nil {
+		s.moved[resolvedAt] = move{given, at}
+	}
+	return s.sign(p, r)
+}
+
+// move is the date that an item of a batch had, and the one that it was given.
+type move struct{ from, to uint64 }
+
+// mostMoved is how far past a resolve an observation is taken to have been moved: a stride, one more for a copy, and some for a batch's order.
+const mostMoved = 4 * stride
+
+// resolvesAhead is Queries.ResolvesAhead for a signed draft whose date may move.
+func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, error) {
+	finding, from := p.finding, r.At
+	switch {
+	case r.Dated || r.older || r.Kind != claim.Observe && r.Kind != claim.Resolve:
+		return nil, 0, nil
+	case r.Kind == claim.Resolve && r.Finding != nil:
+		finding, from = *r.Finding, from-min(from, mostMoved)
+	case r.Kind == claim.Resolve:
+		parent, _, err := s.parentOf(r.Parents[0])
+		if err != nil {
+			return nil, 0, err
+		}
+		finding, from = parent.Finding, from-min(from, mostMoved)
+	}
+	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64, Run: r.Run})
+}
+
+// earlierMove returns the date to which an earlier attempt was moved, or 0.
+func (s *sealer) earlierMove(r *Draft, ahead []query.Dated) (uint64, error) {
+	var dates []uint64
+	for _, c := range ahead {
+		if c.At > r.At && (c.At-r.At)%stride == 0 && c.Origin == s.agent.Name() && !slices.Contains(dates, c.At) {
+			dates = append(dates, c.At)
+		}
+	}
+	for _, at := range dates {
+		if made, err := s.wasMadeAt(r, at, s.wasMade); made || err != nil {
+			return at, err
+		}
+	}
+	return 0, nil
+}
+
+// wasMoved reports whether an earlier attempt of a signed draft was moved.
+func (s *sealer) wasMoved(p *Outcome, r *Draft) (bool, error) {
+	ahead, _, err := s.resolvesAhead(p, r)
+	if err != nil {
+		return false, err
+	}
+	at, err := s.earlierMove(r, ahead)
+	return at != 0, err
+}
+
+// dateAfter returns the date that a new request needs, or 0 if its own will do.
+func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (uint64, error) {
+	heard, err := s.Queries.HeardBy(r.At)
+	if err != nil {
+		return 0, err
+	}
+	bound := resolvedAt
+	switch {
+	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }):
+		return 0, nil
+	case r.Kind == claim.Resolve:
+		bound = 0
+		for _, c := range ahead {
+			if c.Observes && c.At > resolvedAt && c.At <= resolvedAt+mostMoved && heard(c) {
+				bound = max(bound, c.At)
+			}
+		}
+	case r.BuiltAt != 0: // which it goes by
+		return 0, nil
+	default:
+		bound = max(bound, firstWithRun(ahead, resolvedAt))
+	}
+	if last := s.moved[resolvedAt]; last.from < r.At {
+		bound = max(bound, last.to)
+	}
+	if bound < r.At {
+		return 0, nil
+	}
+	return strideAfter(r.At, bound), nil
+}
+
+// firstWithRun returns the date of the first claim with the run that was moved past a resolve, or 0. A copy must not come before that.
+func firstWithRun(ahead []query.Dated, resolvedAt uint64) (first uint64) {
+	for _, c := range ahead {
+		if c.HasRun && c.At > resolvedAt && c.At <= resolvedAt+2*stride && (first == 0 || c.At < first) {
+			first = c.At
+		}
+	}
+	return first
+}
