@@ -3,6 +3,7 @@ package publish
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/query"
@@ -12,12 +13,19 @@ import (
 // would any resolve from an observer whose clock is slow. But a node knows what it had heard by the time of a request. It dates an
 // observation just after such a resolve, and a further resolve just after such observations. A time that the agent chose never moves.
 
-// A date moves by whole strides, in microseconds. So requests keep different dates, and a retry knows its earlier attempt's. It is
-// prime, since some clocks count in milliseconds.
-const stride = 65_521
+// A date moves by whole seconds, as in a correction. So requests keep different dates, and a retry knows its earlier attempt's.
+const second = uint64(time.Second / time.Microsecond)
 
-// strideAfter returns the first date after a bound that is so many strides from at, which is no later than that.
-func strideAfter(at, bound uint64) uint64 { return at + ((bound-at)/stride+1)*stride }
+// strideOf returns that step, in microseconds. Dates with no fraction would all become one, so they gain a fraction as they move.
+func strideOf(at uint64) uint64 {
+	if at%second == 0 {
+		return second + 1
+	}
+	return second
+}
+
+// strideAfter returns the first date after a bound to which a date that is no later can move.
+func strideAfter(at, bound uint64) uint64 { return at + ((bound-at)/strideOf(at)+1)*strideOf(at) }
 
 // followResolves moves a signed draft's date, if it needs that or an earlier attempt had it, and signs it again.
 func (s *sealer) followResolves(p *Outcome, r *Draft) error {
@@ -46,7 +54,7 @@ func (s *sealer) followResolves(p *Outcome, r *Draft) error {
 type move struct{ from, to uint64 }
 
 // mostMoved is how far past a resolve an observation is taken to have been moved: a stride, one more for a copy, and some for a batch's order.
-const mostMoved = 4 * stride
+const mostMoved = 4 * second
 
 // resolvesAhead is Queries.ResolvesAhead for a signed draft whose date may move.
 func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, error) {
@@ -70,7 +78,7 @@ func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, err
 func (s *sealer) earlierMove(r *Draft, ahead []query.Dated) (uint64, error) {
 	var dates []uint64
 	for _, c := range ahead {
-		if c.At > r.At && (c.At-r.At)%stride == 0 && c.Origin == s.agent.Name() && !slices.Contains(dates, c.At) {
+		if c.At > r.At && (c.At-r.At)%strideOf(r.At) == 0 && c.Origin == s.agent.Name() && !slices.Contains(dates, c.At) {
 			dates = append(dates, c.At)
 		}
 	}
@@ -126,7 +134,7 @@ func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (ui
 // firstWithRun returns the date of the first claim with the run that was moved past a resolve, or 0. A copy must not come before that.
 func firstWithRun(ahead []query.Dated, resolvedAt uint64) (first uint64) {
 	for _, c := range ahead {
-		if c.HasRun && c.At > resolvedAt && c.At <= resolvedAt+2*stride && (first == 0 || c.At < first) {
+		if c.HasRun && c.At > resolvedAt && c.At <= resolvedAt+2*second && (first == 0 || c.At < first) {
 			first = c.At
 		}
 	}

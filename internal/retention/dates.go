@@ -196,6 +196,9 @@ func (d *Dates) Hear(peer manifest.Dates) {
 
 // Young returns the dates from before a horizon whose claims must stay.
 func (d *Dates) Young(horizon uint64) []manifest.Spell {
+	if !d.policy().Expires() {
+		return nil
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.DeleteFunc(d.record().Spells, func(s manifest.Spell) bool { return s.From >= horizon })

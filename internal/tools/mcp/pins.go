@@ -6,8 +6,6 @@ import (
 	"time"
 
 	json "github.com/go-json-experiment/json/v1"
-
-	"tallowreach.example/echomem/client"
 )
 
 // A pin is the time of a request's first call.
