@@ -22,6 +22,8 @@ import (
 // machine can share it. learnedFile holds the rest, and is replaced whole: a
 // crash cannot tear it, so a wrong checksum always means damage. Once it is large, the
 // newest records gather in recentFile, so that a change writes little.
+//
+// A store knows withdrawals by their order of arrival, and a rekey brings a bundle with another. So learnedFile has the bundle's too.
 const (
 	BundledFile = "bundled"
 	learnedFile = "learned"
@@ -53,6 +55,8 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 	}
 	folder := recordFolder{fsys, dir, authority, map[claim.EnrolmentID]home{}}
 	folder.place(records, inBundle)
+	var arrived []*record
+	ordered := false
 	for _, name := range []string{learnedFile, recentFile} {
 		path := filepath.Join(dir, name)
 		theirs, more, err := readRecordFile(fsys, path)
@@ -62,6 +66,11 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 			return nil, err
 		case theirs != authority:
 			return nil, fmt.Errorf("%s belongs to another lab than the file beside it", path)
+		}
+		for _, r := range more {
+			if r.withdraws() && folder.homes[r.id] != inLearned {
+				arrived, ordered = append(arrived, r), ordered || folder.homes[r.id] == inBundle
+			}
 		}
 		more = slices.DeleteFunc(more, func(r *record) bool { return folder.homes[r.id] != inRecent })
 		records = append(records, more...)
@@ -73,9 +82,31 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 	if err := fsys.SyncDir(dir); err != nil {
 		return nil, err
 	}
+	if ordered {
+		orderWithdrawals(records, arrived)
+	}
 	registry := newRegistry(authority, records)
 	registry.save = folder.save
 	return registry, nil
+}
+
+func (r *record) withdraws() bool {
+	return r.Kind == nodeRevocation || r.Kind == agentRevocation || r.Kind == void
+}
+
+// orderWithdrawals puts those among some records in the order in which they arrived, and any others last. No other record moves.
+func orderWithdrawals(records, arrived []*record) {
+	ranks := make(map[claim.EnrolmentID]int, len(arrived))
+	for i, r := range slices.Backward(arrived) {
+		ranks[r.id] = i - len(arrived)
+	}
+	sorted := slices.DeleteFunc(slices.Clone(records), func(r *record) bool { return !r.withdraws() })
+	slices.SortStableFunc(sorted, func(a, b *record) int { return ranks[a.id] - ranks[b.id] })
+	for i, r := range records {
+		if r.withdraws() {
+			records[i], sorted = sorted[0], sorted[1:]
+		}
+	}
 }
 
 // home says which file keeps a record.
@@ -115,7 +146,7 @@ func (f recordFolder) save(view *View) error {
 	if learned > mostRecent && len(recent) <= mostRecent && view.Level() >= recentFileLevel && !raised {
 		return f.write(recentFile, view, func(r *record) bool { return f.homes[r.id] == inRecent })
 	}
-	err := f.write(learnedFile, view, func(r *record) bool { return f.homes[r.id] != inBundle })
+	err := f.write(learnedFile, view, func(r *record) bool { return f.homes[r.id] != inBundle || r.withdraws() })
 	if err == nil {
 		f.place(recent, inLearned)
 		_ = f.fs.Remove(filepath.Join(f.dir, recentFile)) // one that stays adds nothing

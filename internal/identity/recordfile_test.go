@@ -240,3 +240,31 @@ func BenchmarkAddNode(b *testing.B) {
 		}
 	}
 }
+
+func TestANewBundleKeepsTheOrderOfWithdrawals(t *testing.T) {
+	lab, names := identitytest.NewLab(t), []string{"a", "b", "c", "d"}
+	var agents []*identity.AgentKey
+	for _, name := range names {
+		agents = append(agents, lab.AddAgent(name, "n"))
+	}
+	other, revocations := lab.Registry(), [][]byte{lab.RevokeAgent("a")}
+	fsys := bundle(t, lab)
+	for _, name := range names[1:] {
+		revocations = append(revocations, lab.RevokeAgent(name))
+	}
+	registry := open(t, fsys)
+	for i := range revocations {
+		add(t, other, revocations[len(names)-1-i])
+		add(t, registry, revocations[min(i, 2)]) // it stops before the last
+	}
+	content, err := other.Bundled()
+	if err = errors.Join(err, disk.WriteAtomic(fsys, recordsDir+"/"+identity.BundledFile, content)); err != nil {
+		t.Fatal(err)
+	}
+	rekeyed := open(t, fsys)
+	for i, agent := range agents {
+		if signer, _ := rekeyed.Signer(agent.Enrolment()); signer.RevokedAt != uint64(i+1) {
+			t.Errorf("%s has RevokedAt %d", agent.Name(), signer.RevokedAt)
+		}
+	}
+}
