@@ -15,8 +15,9 @@ import (
 // datingNode is a publisher with two agents, on a simulated clock.
 type datingNode struct {
 	*Publisher
-	t        *testing.T
-	ann, bob *identity.AgentKey
+	t         *testing.T
+	ann, bob  *identity.AgentKey
+	authority *identity.Authority
 }
 
 type caughtUp struct{}
@@ -29,7 +30,7 @@ func withDatingNode(t *testing.T, test func(*datingNode)) {
 		lab, peer, n := identitytest.NewLab(t), fullPeer{make(chan struct{})}, &datingNode{t: t}
 		close(peer.room)
 		n.Publisher, n.ann = publisherIn(t, lab, peer)
-		n.bob = lab.AddAgent("b", "n")
+		n.bob, n.authority = lab.AddAgent("b", "n"), lab.Authority
 		level, err := lab.Authority.RaiseLevel(Version6Level)
 		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
 			t.Fatal(err, addErr)
@@ -161,5 +162,24 @@ func TestARetryWithTheRepliesAtFindsWhatFollowedAPendingRetraction(t *testing.T)
 		if again := n.say(n.ann, Draft{Claim: request.Claim, Dated: true}); again != first || first.Clock() == request.At {
 			n.t.Errorf("it gave %v, and then %v", first, again)
 		}
+	})
+}
+
+func TestNoDateEscapesAVoidOfThePresent(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		backdated := func(by time.Duration) Draft { return Draft{Claim: in(-by, sighting).Claim, Dated: true} }
+		before, during := backdated(2*time.Hour), backdated(time.Hour)
+		n.say(n.ann, before)
+		void, err := n.authority.Void("a", in(0, sighting).At, in(10*time.Second, sighting).At)
+		if _, addErr := n.Registry.Add(void); errors.Join(err, addErr) != nil {
+			n.t.Fatal(err, addErr)
+		}
+		if got := send(n.t, n.Publisher, n.ann, during)[0]; !errors.Is(got.Err, ErrVoided) {
+			n.t.Errorf("a backdated claim gave %v", got.Err)
+		}
+		n.say(n.ann, before, in(0, sighting))
+		n.say(n.bob, during)
+		time.Sleep(10 * time.Second)
+		n.say(n.ann, during)
 	})
 }
