@@ -25,7 +25,7 @@ func TestATokenInAnyTextIsRefusedAndNotRepeated(t *testing.T) {
 		for _, mark := range []string{"\u00ad", "\u200b", "\ufe0f"} {
 			wantProblem(t, n.post("/v1/claims", `{"kind":"observe",`+fmt.Sprintf(request, token[:13]+mark+token[13:])+`}`), 422, field)
 		}
-		equal(t, "with all but its end", n.post("/v1/claims", `{"kind":"observe",`+fmt.Sprintf(request, token[:len(token)-1])+`}`).status, 201)
+		equal(t, "with all but its end", n.post("/v1/claims", `{"kind":"observe",`+fmt.Sprintf(request, token[:len(token)-1]+"0")+`}`).status, 201)
 	}
 }
 
