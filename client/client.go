@@ -199,6 +199,7 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 		return nil, err
 	}
 	req.Header.Set("Authorization", c.authorization)
+	req.Header.Set("Te", "trailers") // by which the node knows that no nginx is in the way
 	if c.operatorToken != "" {
 		req.Header.Set("Operator-Token", c.operatorToken)
 	}

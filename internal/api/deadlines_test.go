@@ -50,7 +50,7 @@ func (n *pipedNode) ask(request string, length int, body string, headerLines ...
 	ours, theirs := net.Pipe()
 	n.t.Cleanup(func() { _ = ours.Close() })
 	n.conns <- theirs
-	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s",
+	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nTE: trailers\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s",
 		request, n.keys["ann"].Token, length, strings.Join(headerLines, ""), body))
 	_ = ours.SetReadDeadline(time.Now().Add(time.Hour))
 	return bufio.NewReader(ours)

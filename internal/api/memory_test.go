@@ -34,7 +34,7 @@ func (n *pipedNode) begin(agent, request string, length int) net.Conn {
 	ours, theirs := net.Pipe()
 	n.t.Cleanup(func() { _ = ours.Close() })
 	n.conns <- theirs
-	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", request, n.keys[agent].Token, length))
+	must(fmt.Fprintf(ours, "%s HTTP/1.1\r\nHost: node\r\nTE: trailers\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", request, n.keys[agent].Token, length))
 	return ours
 }
 

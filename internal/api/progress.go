@@ -7,7 +7,7 @@ import (
 
 // progressHeader asks for a 100 Continue every progressEvery while a request's body is arriving. Buffers on the way may
 // take minutes of an upload at once, so its sender cannot tell a narrow line from a frozen node. It has to be asked for,
-// since some clients fail on a 100 that they did not expect.
+// since some clients fail on a 100 that they did not expect. nginx takes one for the reply, so "direct" asks only where keptTE holds.
 const (
 	progressHeader = "Echomem-Progress"
 	progressEvery  = 15 * time.Second
@@ -18,7 +18,9 @@ func (c *call) reportProgress(now time.Time) {
 	if c.reportedAt.IsZero() {
 		c.reportedAt = now
 	}
-	if now.Sub(c.reportedAt) < progressEvery || c.started || !c.request.ProtoAtLeast(1, 1) || c.request.Header.Get(progressHeader) != "true" {
+	if now.Sub(c.reportedAt) < progressEvery || c.started || !c.request.ProtoAtLeast(1, 1) {
+		return
+	} else if asked := c.request.Header.Get(progressHeader); asked != "true" && (asked != "direct" || !c.keptTE()) {
 		return
 	}
 	c.reportedAt = now

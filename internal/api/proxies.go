@@ -18,9 +18,19 @@ var (
 	proxyHeaders = []string{"Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 )
 
-// padding is empty unless the call shows that it came through a proxy. nginx by default shows it only by speaking HTTP/1.0.
+// keptTE reports whether a call has come with the TE header that our clients send. nginx by default adds no header, but takes that one away.
+func (c *call) keptTE() bool {
+	return c.request.ProtoAtLeast(1, 1) && c.request.Header.Get("Te") == "trailers"
+}
+
+// direct reports whether a call shows that no proxy is in the way.
+func (c *call) direct() bool {
+	header := c.request.Header
+	return c.keptTE() && !slices.ContainsFunc(proxyHeaders, func(name string) bool { return header[name] != nil })
+}
+
 func (c *call) padding() string {
-	if c.request.ProtoAtLeast(1, 1) && !slices.ContainsFunc(proxyHeaders, func(name string) bool { return c.request.Header[name] != nil }) {
+	if c.direct() {
 		return ""
 	}
 	return spaces

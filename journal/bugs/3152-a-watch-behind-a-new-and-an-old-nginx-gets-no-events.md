@@ -13,6 +13,7 @@ watch --min-count 1`, and publish an observation.
 **Cause:** internal/api/proxies.go, padding: "nginx by default shows it only by speaking HTTP/1.0", which is no longer so. The inner one removes
 X-Accel-Buffering, and the outer one holds the stream until it has a buffer full.
 
-**Not fixed yet.** Left to try: pad a stream without guessing at the proxy from its HTTP version.
+**Fix:** a stream is padded unless the call proves that it is direct. The clients send `TE: trailers`, which nginx takes away and HTTP/2 allows. The
+cost is 16 KiB after each burst of events for a reader that does not send it.
 
-Its case is `test/open/3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.py`.
+**Test:** `TestAStreamIsPaddedUnlessItsCallProvesToBeDirect`, which failed before.

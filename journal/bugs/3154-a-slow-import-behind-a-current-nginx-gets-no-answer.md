@@ -12,6 +12,8 @@ no answer, however often it is tried.
 **Cause:** internal/api/progress.go, reportProgress: nginx passes Echomem-Progress on, but takes a 100 Continue from upstream for the final reply (its
 log says 100), and the true reply for that one's endless body. Only HTTP/1.0 had spared it.
 
-**Not fixed yet.** Left to try: report progress without 100 Continue.
+**Fix:** the clients ask for progress with `direct`, which the node gives only if their `TE` header has come through
+([3152](3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.md)). Behind any nginx an upload must therefore reach the node within a minute of
+leaving the client. A node of the last release gives such a client no progress.
 
-Its case is `test/open/long/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.py`.
+**Test:** `TestOnlyACallerThatAsksHearsThatItsUploadIsArriving`, which failed before.

@@ -68,7 +68,8 @@ class Transport:
         target = self._url.path.rstrip("/") + path
         if given := {name: value for name, value in query.items() if value is not None}:
             target += "?" + urlencode(given)
-        headers = {**self._headers, **(headers or {})}
+        # By TE the node knows that no nginx is in the way.
+        headers = {"TE": "trailers", **self._headers, **(headers or {})}
         if body is None:
             connection.request("GET", target, None, headers)
         else:
@@ -136,7 +137,7 @@ def _post(connection: HTTPConnection, target: str, body: bytes, headers: Mapping
     if connection.sock is None:
         connection.connect()
     # Buffers may take minutes of it at once, so the node is asked to say that it is still arriving.
-    headers = {**headers, "Content-Length": str(len(body)), "Echomem-Progress": "true"}
+    headers = {**headers, "Content-Length": str(len(body)), "Echomem-Progress": "direct"}
     # A node that has refused stops reading. Its answer is then waiting, and if none is, reading fails too.
     with suppress(ConnectionError, ssl.SSLEOFError):
         connection.request("POST", target, BytesIO(body), headers)
