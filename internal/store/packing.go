@@ -112,11 +112,11 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 func (p *logPacker) retire() error {
 	s := p.store
 	withheld, _ := s.options.Signers.Withheld()
-	lapsed, now := s.stranded.lapsed.Load(), [2]uint64{s.log.Tally(), uint64(len(withheld))}
-	if now == p.retiredFor || lapsed == nil || !(*lapsed)(0) {
+	now := [2]uint64{s.log.Tally(), uint64(len(withheld))}
+	if now == p.retiredFor || !s.hasLapsed(0) {
 		return nil
 	}
-	old := slices.DeleteFunc(slices.Clone(withheld), func(id claim.ID) bool { return !(*lapsed)(id.Clock()) })
+	old := slices.DeleteFunc(slices.Clone(withheld), func(id claim.ID) bool { return !s.hasLapsed(id.Clock()) })
 	settled := false
 	err := s.readLedger(func(l ledger.Reader) (err error) {
 		old, err = l.Missing(old)

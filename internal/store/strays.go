@@ -30,6 +30,8 @@ type strays struct {
 	gaps []blocklog.Span
 	// unclaimed has those from before the last drop that this start's replay has put in the pool, though the store knew of none that was left out.
 	unclaimed map[claim.ID]blocklog.Span
+	// overlooked has the blocks that this start has read from such a part of the pool's log.
+	overlooked []claim.ID
 }
 
 // add covers one more span.
@@ -86,16 +88,21 @@ func (s *Store) recallStrays() {
 
 // disownStrays comes after the replay, and before any block leaves the pool. If the store has lost nothing, an unclaimed stray was in
 // neither the index nor the pool. So if it is old, its claim has been dropped, by a release that took only the other record.
+// It leaves the pool, as do the old blocks that were overlooked.
 func (s *Store) disownStrays(ctx context.Context) error {
-	all, lapsed, found := &s.strays, s.stranded.lapsed.Load(), &s.atOpen
-	unclaimed, gone := all.unclaimed, map[claim.ID]bool{}
-	all.unclaimed = nil
-	if lapsed == nil || s.Lost() || found.LacksInner || found.LacksOuter || found.PoolHasGap {
-		return nil
+	all, found, gone := &s.strays, &s.atOpen, map[claim.ID]bool{}
+	defer func() { all.unclaimed, all.overlooked = nil, nil }()
+	for _, id := range all.overlooked {
+		if s.hasLapsed(id.Clock()) {
+			gone[id] = true
+		}
+	}
+	if s.Lost() || found.LacksInner || found.LacksOuter || found.PoolHasGap {
+		all.unclaimed = nil
 	}
 	all.mu.Lock()
-	for id, span := range unclaimed {
-		if (*lapsed)(id.Clock()) {
+	for id, span := range all.unclaimed {
+		if s.hasLapsed(id.Clock()) {
 			gone[id], all.spare = true, append(all.spare, span)
 		}
 	}
@@ -119,11 +126,7 @@ func (s *Store) saveStrays() error {
 	if r := s.manifest.Record(); !all.unsaved && (r.StraysListed || !r.Orphaned) {
 		return nil
 	}
-	var list [][2]uint64
-	for _, span := range all.spans {
-		list = append(list, [2]uint64{uint64(span.From), uint64(span.To)})
-	}
-	err := s.manifest.Update(func(r *manifest.Record) { r.Strays, r.StraysListed = list, true })
+	err := s.manifest.Update(func(r *manifest.Record) { r.Strays, r.StraysListed = pairsOf(all.spans), true })
 	all.unsaved = err != nil
 	return s.health.judgeWrite(err)
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -53,4 +55,40 @@ func TestAfterNewDamageNoStrayPassesForDropped(t *testing.T) {
 	ingest(t, s, w.claims[0])
 	settle(t, s)
 	w.holds(s, "the root's descendants", true, w.claims[:30]...)
+}
+
+func TestAnErrorThatPassesAfterADropMakesNoDroppedClaimPending(t *testing.T) {
+	for _, restarts := range []bool{true, false} {
+		w, fs := newWorld(t, 1, 4), disktest.New()
+		s, parent := idle(w.mustOpenNode(fs, true)), w.observe(0, "parent")
+		for _, subject := range numbered("derived", 60) {
+			ingest(t, s, w.derive(1, subject, parent))
+		}
+		expired, young := slices.Clone(w.claims), w.loners(2, 10)
+		ingest(t, s, parent, young[0], young[1], w.relay(1, w.observe(0, "absent")))
+		must(t, errors.Join(s.tendPool(t.Context()), s.Close()))
+		path := fileOf(fs, pendingDir, 0)
+		content, err := disk.ReadFile(fs, path)
+		must(t, err)
+		openOn := func(fs disk.FS) *Store {
+			o := w.asNode(fs)
+			o.HasPeers = func() bool { return true }
+			o.Opened = func(s *Store) { s.SetLapsed(func(clock uint64) bool { return clock < young[0].id.Clock() }) }
+			return open(t, o)
+		}
+		spoilt := withBadSector(t, fs, path, 5000)
+		s = openOn(spoilt)
+		must(t, drop(s, expired))
+		if restarts {
+			must(t, s.Close())
+			s = openOn(fs)
+		} else {
+			file, err := spoilt.OpenFile(path, false)
+			must(t, err)
+			_, err = file.WriteAt(content, 0) // which ends the error
+			must(t, errors.Join(err, file.Close()))
+		}
+		must(t, errors.Join(drop(s, young[:1]), s.Close()))
+		w.equal("pending", openOn(fs).Waiting(), 1)
+	}
 }
