@@ -1,0 +1,41 @@
+//go:build linux
+
+package test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/lab"
+)
+
+func TestABackdatedClaimStaysForTheNextBackup(t *testing.T) {
+	t.Parallel()
+	for _, freedBy := range []string{"a backup", "--now"} {
+		t.Run(freedBy, func(t *testing.T) {
+			t.Parallel()
+			l := lab.Up(t, lab.Plan{Nodes: 3})
+			backUp := func() {
+				if out, err := l.Command(l.Nodes[0].As(0), "backup", filepath.Join(l.Dir, "backups")).CombinedOutput(); err != nil {
+					t.Fatalf("%v: %s", err, out)
+				}
+			}
+			a := agentOf(t, l, 1, 0)
+			saved := a.observeAgo(100*time.Hour, 1)
+			a.observeMany("young", 10)
+			awaitWhole(l)
+			backUp()
+			a.observeAgo(50*time.Hour, 1)
+			retain(l, 0, "--claims", "10")
+			awaitExpired(t, l, saved[0], l.All()...)
+			wantClaimsFor(t, l, time.Second, 11)
+			if freedBy == "--now" {
+				retain(l, 0, "--now")
+			} else {
+				backUp()
+			}
+			awaitClaims(l, 10)
+		})
+	}
+}
