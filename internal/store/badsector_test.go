@@ -158,10 +158,7 @@ func TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed(t *testing.T) {
 				must(t, s.Close())
 				s = w.mustOpenNode(fs, true)
 			} else {
-				file, err := spoilt.OpenFile(path, false)
-				must(t, err)
-				_, err = file.WriteAt(content, 0) // which ends the error
-				must(t, errors.Join(err, file.Close()))
+				endError(t, spoilt, path, content)
 			}
 			must(t, drop(s, claims[159:]))
 			if s.LeftOut() > 0 {
@@ -172,7 +169,7 @@ func TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed(t *testing.T) {
 	}
 }
 
-func TestABadSectorThatARebuildHasPassedIsGivenUpOnceItsNeighboursExpire(t *testing.T) {
+func TestABadSectorThatARebuildHasPassedIsGivenUpOnceTheHorizonHasPassedIt(t *testing.T) {
 	w, fs := newWorld(t, 1, 4), disktest.New()
 	s, claims := w.mustOpenNode(fs, true), w.loners(300, 200)
 	ingestSingly(t, s, claims...)
@@ -181,6 +178,7 @@ func TestABadSectorThatARebuildHasPassedIsGivenUpOnceItsNeighboursExpire(t *test
 	s = w.mustOpenNode(withBadSector(t, fs, fileOf(fs, logDir, 0), 5000), true)
 	ingest(t, s, claims...)
 	setLost(t, s, false)
+	s.SetLapsed(func(uint64) bool { return true })
 	for _, doomed := range [][]*made{nil, claims[2:], claims[1:2]} {
 		must(t, drop(s, doomed))
 		if s.LeftOut() > 0 {

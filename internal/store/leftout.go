@@ -55,7 +55,7 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 	var left uint64
 	old, lacked := map[claim.ID]bool{}, []claim.ID(nil)
 	bytes, atStart := 0, s.LeftOut()
-	dropped := s.log.Tally()
+	dropped, overlooked := s.log.Tally(), s.manifest.Record().OverlookedLog
 	ingest := func() error {
 		if s.now().ledger.Dropped != dropped { // so a record that is not held may be one that has expired
 			return errDroppedMeanwhile
@@ -74,8 +74,8 @@ func (s *Store) TakeLeftOut(ctx context.Context, horizon uint64) error {
 		return err
 	}
 	hidden, err := s.scanLog(func(r blocklog.Record) error {
-		_, id, err := claim.DecodeInPlace(r.Payload)
-		if err != nil {
+		c, id, err := claim.DecodeInPlace(r.Payload)
+		if err != nil || id.Clock() < horizon && mayBeDropped(overlooked, r.Position, &c) {
 			return err
 		}
 		if held, err := s.Held([]claim.ID{id}); err != nil || held[0] != 0 {

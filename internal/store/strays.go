@@ -164,16 +164,18 @@ func (s *Store) eachStray(ctx context.Context, gap func(ledger.State, blocklog.G
 	return nil
 }
 
-// findSpareStrays comes before each drop, while the ledger still has the claims that are to go.
-func (s *Store) findSpareStrays(ctx context.Context) error {
+// findSpareStrays comes before each drop, while the ledger still has the claims that are to go. It returns the gaps that are overlooked.
+func (s *Store) findSpareStrays(ctx context.Context) (overlooked []blocklog.Span, err error) {
 	var spans, spare, gaps []blocklog.Span
 	unread := false
 	cover := func(span blocklog.Span) { spans = covering(spans, span) }
 	before, known := s.strays.now()
-	err := s.eachStray(ctx, func(l ledger.State, g blocklog.Gap) error {
+	err = s.eachStray(ctx, func(l ledger.State, g blocklog.Gap) error {
 		cover(g.Span)
 		held, err := l.PositionsIn(g.Span)
-		if len(held) == 0 {
+		if len(held) == 0 && s.mayBeYoung(g) {
+			overlooked = append(overlooked, g.Span)
+		} else if len(held) == 0 {
 			gaps = append(gaps, g.Span)
 		}
 		unread = unread || g.Unread != nil
@@ -185,13 +187,14 @@ func (s *Store) findSpareStrays(ctx context.Context) error {
 			known = known[1:]
 		}
 		_, held, err := l.SeqOf(&stray.ID)
-		if held || len(known) > 0 && known[0] == span {
+		dropped := mayBeDropped(s.manifest.Record().OverlookedLog, span.From, &stray.Claim) && s.hasLapsed(stray.ID.Clock())
+		if held || dropped || len(known) > 0 && known[0] == span {
 			spare = append(spare, span)
 		}
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !unread && s.manifest.Record().LeftOut {
 		s.leftOut.CompareAndSwap(0, 1) // the error has passed, or its gap has gone
@@ -200,5 +203,5 @@ func (s *Store) findSpareStrays(ctx context.Context) error {
 	defer s.strays.mu.Unlock()
 	s.strays.gaps = gaps
 	s.strays.spans, s.strays.spare, s.strays.unsaved = spans, spare, s.strays.unsaved || !slices.Equal(spans, before)
-	return nil
+	return overlooked, nil
 }

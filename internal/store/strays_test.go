@@ -83,12 +83,60 @@ func TestAnErrorThatPassesAfterADropMakesNoDroppedClaimPending(t *testing.T) {
 			must(t, s.Close())
 			s = openOn(fs)
 		} else {
-			file, err := spoilt.OpenFile(path, false)
-			must(t, err)
-			_, err = file.WriteAt(content, 0) // which ends the error
-			must(t, errors.Join(err, file.Close()))
+			endError(t, spoilt, path, content)
 		}
 		must(t, errors.Join(drop(s, young[:1]), s.Close()))
 		w.equal("pending", openOn(fs).Waiting(), 1)
 	}
+}
+
+// endError writes a file's former content over its bad sector.
+func endError(t *testing.T, spoilt disk.FS, path string, content []byte) {
+	file, err := spoilt.OpenFile(path, false)
+	must(t, err)
+	_, err = file.WriteAt(content, 0)
+	must(t, errors.Join(err, file.Close()))
+}
+
+// The sector has old claims, which a peer gives again, among young ones that no peer has.
+func TestADropOfLaterRecordsGivesUpNoYoungClaimInABadSector(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, old, young := w.mustOpenNode(fs, true), w.loners(20, 200), w.loners(20, 200)
+	for i := range old {
+		ingestSingly(t, s, old[i], young[i])
+	}
+	must(t, s.Close())
+	removeIndexOf(t, fs)
+	path, horizon := fileOf(fs, logDir, 0), young[0].id.Clock()
+	content, err := disk.ReadFile(fs, path)
+	must(t, err)
+	spoilt := withBadSector(t, fs, path, 5000)
+	s = w.mustOpenNode(spoilt, true)
+	s.SetLapsed(func(clock uint64) bool { return clock >= old[0].id.Clock() && clock < horizon }) // the world's clock is not the store's
+	ingest(t, s, old...)
+	setLost(t, s, false)
+	must(t, drop(s, old[1:]))
+
+	endError(t, spoilt, path, content)
+	must(t, errors.Join(s.TakeLeftOut(t.Context(), horizon), drop(s, old[:1])))
+	w.keepsItsDrop(s, young)
+	must(t, s.Close())
+	removeIndexOf(t, fs)
+	w.holds(w.mustOpenNode(fs, true), "the old ones, after a rebuild", false, old...)
+}
+
+func TestAPoolThatIsFullWhenAnErrorPassesGivesUpNothing(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, claims := w.mustOpenNode(fs, true), w.loners(2, 10)
+	ingestSingly(t, s, slices.Concat(claims, w.orphans(60))...)
+	must(t, s.Close())
+	path := fileOf(fs, pendingDir, 0)
+	content, err := disk.ReadFile(fs, path)
+	must(t, err)
+	o := w.asNode(withBadSector(t, fs, path, 5000))
+	o.HasPeers, o.PendingBytes = func() bool { return true }, 1
+	s = open(t, o)
+	endError(t, o.FS, path, content)
+	must(t, errors.Join(drop(s, claims[:1]), s.Close()))
+	w.equal("pending", w.mustOpenNode(fs, true).Waiting(), 60)
 }
