@@ -97,6 +97,12 @@ type File struct {
 	segment *segment
 }
 
+// HasLive reports whether a span has a sound record that is not dropped.
+func (l *Log) HasLive(span Span) bool {
+	found := errors.New("a record")
+	return errors.Is(l.Scan(span, func(Record, bool) error { return found }, func(Gap) error { return nil }), found)
+}
+
 // FileAt returns the File that stands for a position.
 func (l *Log) FileAt(at Position) File {
 	gap := newSegment(at.segment()).Span

@@ -15,6 +15,11 @@ const arrivalsFile = "arrivals"
 // FollowLab has the store note when it accepts claims by the lab's time, and tells it when its first fill has ended.
 func (s *Store) FollowLab(lab arrivals.Lab) { s.Arrivals.Follow(lab) }
 
+// openedAt returns the lab's time at which the store was opened. This machine's clock may have been slow then.
+func (s *Store) openedAt() uint64 {
+	return uint64(max(0, s.Arrivals.Now().Add(-time.Since(s.opened)).UnixMicro()))
+}
+
 // openArrivals follows the replay, whose claims came earlier. The record is only an aid, so a write of it may fail.
 func (s *Store) openArrivals() (err error) {
 	passes := func(p arrivals.Point) (same bool) {

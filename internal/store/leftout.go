@@ -9,6 +9,7 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // A record is left out if it is sound, but damage took an ancestor and the pool had no room for it or was purged. It is then in the log
@@ -36,6 +37,31 @@ func (s *Store) leaveOut() error {
 		return err
 	}
 	return nil
+}
+
+// findReturnedFiles comes before the replay. A file that was missing when the index was built, and is back, has records that are left out.
+func (s *Store) findReturnedFiles() error {
+	if !s.manifest.Record().Orphaned {
+		return nil
+	}
+	known, _ := s.strays.now()
+	return s.readLedger(func(l ledger.Reader) error {
+		for _, file := range s.log.Files() {
+			if file.To > l.End || slices.ContainsFunc(known, func(span blocklog.Span) bool { return span.From < file.To && file.From < span.To }) {
+				continue
+			}
+			first, firstErr := l.MarkBefore(file.From)
+			end, err := l.MarkBefore(file.To)
+			if err = errors.Join(firstErr, err); err == nil && first.Claims == end.Claims && s.log.HasLive(file.Span) {
+				s.strays.add(file.Span)
+				err = s.leaveOut()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // leaveOutPurged runs a purge. While the store lacks claims that it had, their descendants may be among those purged.

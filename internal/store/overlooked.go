@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -28,7 +29,7 @@ func mayBeDropped(overlooked [][2]uint64, at blocklog.Position, c *claim.Claim) 
 // mayBeYoung reports whether a gap in the log is the disk's error, over claims that the horizon may not have passed.
 // The order of the log cannot tell that, since a backlog lies after claims that are younger.
 func (s *Store) mayBeYoung(g blocklog.Gap) bool {
-	return g.Unread != nil && !s.hasLapsed(min(s.Arrivals.Of(g.To).Last, s.openedAt))
+	return g.Unread != nil && !s.hasLapsed(cmp.Or(s.Arrivals.Of(g.To).At(), s.openedAt()))
 }
 
 func pairsOf(spans []blocklog.Span) (pairs [][2]uint64) {

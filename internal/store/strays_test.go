@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
@@ -60,12 +61,13 @@ func TestAfterNewDamageNoStrayPassesForDropped(t *testing.T) {
 func TestAnErrorThatPassesAfterADropMakesNoDroppedClaimPending(t *testing.T) {
 	for _, restarts := range []bool{true, false} {
 		w, fs := newWorld(t, 1, 4), disktest.New()
-		s, parent := idle(w.mustOpenNode(fs, true)), w.observe(0, "parent")
+		s, parent := idle(open(t, w.asNode(fs))), w.observe(0, "parent")
 		for _, subject := range numbered("derived", 60) {
 			ingest(t, s, w.derive(1, subject, parent))
 		}
 		expired, young := slices.Clone(w.claims), w.loners(2, 10)
-		ingest(t, s, parent, young[0], young[1], w.relay(1, w.observe(0, "absent")))
+		ingest(t, s, w.orphans(200)...) // which are young, and so many that the file is not compacted
+		ingest(t, s, parent, young[0], young[1])
 		must(t, errors.Join(s.tendPool(t.Context()), s.Close()))
 		path := fileOf(fs, pendingDir, 0)
 		content, err := disk.ReadFile(fs, path)
@@ -86,7 +88,7 @@ func TestAnErrorThatPassesAfterADropMakesNoDroppedClaimPending(t *testing.T) {
 			endError(t, spoilt, path, content)
 		}
 		must(t, errors.Join(drop(s, young[:1]), s.Close()))
-		w.equal("pending", openOn(fs).Waiting(), 1)
+		w.equal("pending", openOn(fs).Waiting(), 200)
 	}
 }
 
@@ -137,6 +139,41 @@ func TestAPoolThatIsFullWhenAnErrorPassesGivesUpNothing(t *testing.T) {
 	o.HasPeers, o.PendingBytes = func() bool { return true }, 1
 	s = open(t, o)
 	endError(t, o.FS, path, content)
+	must(t, errors.Join(drop(s, claims[:1]), s.Close()))
+	w.equal("pending", w.mustOpenNode(fs, true).Waiting(), 60)
+}
+
+func TestAFileThatIsPutBackGivesItsClaimsAgain(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, claims := w.mustOpenNode(fs, false), w.loners(200, 200)
+	ingestSingly(t, s, claims...)
+	path := fileOf(fs, logDir, 0.5)
+	must(t, errors.Join(s.Close(), fs.Rename(path, path+".away")))
+	s = w.mustOpenNode(fs, false)
+	w.equal("some are missing", s.Stats().Claims < 200, true)
+	must(t, errors.Join(s.Close(), fs.Rename(path+".away", path)))
+	s = w.mustOpenNode(fs, false)
+	w.equal("some are left out", s.LeftOut() > 0, true)
+	must(t, s.TakeLeftOut(t.Context(), 0))
+	w.holds(s, "the file's claims", true, claims...)
+	must(t, s.Close())
+	w.equal("left out at the next start", w.mustOpenNode(fs, false).LeftOut(), uint64(0))
+}
+
+// labAhead is a lab whose time is later than this machine's.
+type labAhead time.Duration
+
+func (l labAhead) Now() time.Time { return time.Now().Add(time.Duration(l)) }
+func (labAhead) InSync() bool     { return true }
+
+func TestASlowClockAtTheStartGivesUpNoUnreadPartOfThePool(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, claims := w.mustOpenNode(fs, true), w.loners(2, 10)
+	ingestSingly(t, s, slices.Concat(claims, w.orphans(60))...)
+	must(t, s.Close())
+	s = w.mustOpenNode(withBadSector(t, fs, fileOf(fs, pendingDir, 0), 5000), true)
+	s.FollowLab(labAhead(time.Hour))
+	s.SetLapsed(func(clock uint64) bool { return clock < uint64(time.Now().Add(time.Minute).UnixMicro()) })
 	must(t, errors.Join(drop(s, claims[:1]), s.Close()))
 	w.equal("pending", w.mustOpenNode(fs, true).Waiting(), 60)
 }
