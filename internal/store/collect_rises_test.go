@@ -109,11 +109,14 @@ func TestATotalLeavesTheLatestFixedBugsTheirResolves(t *testing.T) {
 		w.resolve(1, flaky)
 	}
 	sweep := w.sweepPast()
-	sweep.Policy.Total = 32 * 10
+	sweep.Policy.Total, sweep.Away = 32*10, 1
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the latest", true, resolves[6:]...)
 	w.holds(s, "the rest", false, resolves[:6]...)
+	sweep.Away = 0
+	collect(t, s, sweep)
+	w.holds(s, "any, once no node is away", false, resolves...)
 }
 
 // One void can take all the later ones.

@@ -75,7 +75,9 @@ func TestAnErrorThatPassesAfterADropMakesNoDroppedClaimPending(t *testing.T) {
 		openOn := func(fs disk.FS) *Store {
 			o := w.asNode(fs)
 			o.HasPeers = func() bool { return true }
-			o.Opened = func(s *Store) { s.SetLapsed(func(clock uint64) bool { return clock >= parent.id.Clock() && clock < young[0].id.Clock() }) }
+			o.Opened = func(s *Store) {
+				s.SetLapsed(func(clock uint64) bool { return clock >= parent.id.Clock() && clock < young[0].id.Clock() })
+			}
 			return open(t, o)
 		}
 		spoilt := withBadSector(t, fs, path, 5000)

@@ -7,3 +7,8 @@ With [cuts](../design/expiry-by-cuts.md) a move waits a grace for an absent node
 `TestWitnessesOnTwoSidesOfASplitMeetWithinTheGrace` and `TestWitnessesOnTwoSidesMeetBeforeACut` cover it. Both have a grace that is longer than the split, which hid that the fix was only half done: see [152](152-grace-overlapped-at-least.md).
 
 Only a majority drops now, which saves both witnesses in [an even split](3521-both-halves-of-a-lab-drop-their-witness.md). The majority of an uneven one still drops its own, since a node that is cut off looks like a dead one. Waiting while disks have room was not built: a lab that always has a few dead machines would then run with all its disks full.
+
+## Two histories
+
+In both, a node falls silent at the same moment, and the majority then takes the same claims. In one it is dead for good, and the lab must drop its lone claims to level off. In the other it returns after any given time, with a second witness of any one of them.
+So the majority would have to keep all, which no total allows. Waiting only when over a tenth of the lab is away was weighed too. It would gain the hours until the disks fill, and then stop every publish.

@@ -8,3 +8,10 @@ A dictionary was pieces of 256 bytes from a sample of claims. It is replaced onl
 By reading, it also goes to each new node and into backups. A dictionary has at most 2 MiB, so the share of text that is caught falls as a store grows.
 
 Fixed by [keeping only what three claims repeat](../design/dictionaries-of-repeats.md), which also says what can remain. Test: `TestADictionaryHoldsNothingThatOnlyTwoClaimsSaid`.
+
+## Text that three claims shared
+
+That still stayed, even if it was withheld. Now each node retires all its dictionaries when a withheld claim has expired, makes one from the claims that stay, and packs its log again.
+See [dictionaries of repeats](../design/dictionaries-of-repeats.md#retiring-them). Tests: `TestARetiredDictionaryLeavesTheDisk` and `TestWithheldTextLeavesTheDictionariesOnceItHasExpired`.
+
+**What is left.** Shared text that nobody withheld, and the dictionaries in backup folders.

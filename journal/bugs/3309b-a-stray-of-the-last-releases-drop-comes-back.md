@@ -11,7 +11,9 @@ rebuild.
 
 **Cause:** internal/store/strays.go knows a spare record by its claim being held. One whose claim has gone looks like a record that was left out.
 
-**Not fixed yet.** Left to try: drop such a record only if the old index still knows its id as dropped. To drop every stray could delete a last copy
-after a lost pool.
+**Fix.** A sound record is in the index, in the pool, noted as left out or stranded, or dropped. So take a record from before the last drop which a replay must put in the pool.
+If the store had noted no loss, this start finds none, and the claim is from before the horizon, it was dropped. It leaves the pool before anything is released, and goes with the next drop.
 
-Its case is `test/open/3309b-a-stray-of-the-last-releases-drop-comes-back.py`.
+Asking the old index was no use, since that is gone in each rebuild. In any doubt the record is still accepted: after new damage, with stranded records, or if the rebuild is cut short.
+
+**Tests.** `TestARebuildBringsBackNoStrayOfADroppedClaim` and `TestAfterNewDamageNoStrayPassesForDropped`.

@@ -14,6 +14,6 @@ change, and only fall.
 **Cause:** retention/marking/deciders.go, keepEnds, keeps the ends of each origin's plain observations, and not the first that gave evidence which
 another repeated.
 
-**Not fixed yet.** Left to try: keep the first giver of any piece of evidence that another origin repeated.
+**Fix.** A kept claim with no evidence of its own keeps the claims that first gave it. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md). A copy that is published after the giver has gone still passes for its own, as in [K12](K12-a-copy-of-an-expired-report-counts.md).
 
-Its case is `test/open/3357-a-drop-gives-a-copier-evidence-of-its-own.py`.
+**Test.** `TestAClaimWhoseEvidenceAKeptOneOnlyRepeatsStays`.

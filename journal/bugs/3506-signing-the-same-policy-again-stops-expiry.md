@@ -12,6 +12,9 @@ the grace never drops.
 **Cause:** Admin.amend in internal/cluster/policy.go signs a record though no value changes, and Machine.Hear in internal/retention/machine.go forgets
 the next cut, and sets policyAt, for each record.
 
-**Not fixed yet.** Left to try: sign no record when no value changes. `TestExpiryThroughAllFaults` relies on a repeat bringing a cut.
+**Fix.** `retain` signs nothing if the values are the same, once its node has been in sync with a majority since the command began. A node that may be behind signs all the same, since that may take back a policy which it has missed.
+Letting the new record inherit the grace would not do: each record also ends the marking, and the wait for absent nodes.
 
-Its case is `test/open/3506-signing-the-same-policy-again-stops-expiry.py`.
+The fault tests brought cuts by repeating their policy. They now lengthen its grace by a nanosecond each time.
+
+**Test.** The script `retain-again`.

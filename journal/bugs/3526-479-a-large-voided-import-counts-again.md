@@ -11,6 +11,8 @@ have expired.
 
 **Cause:** voided.add in internal/retention/marking/voided.go keeps none of a void that covers more than mostOfAVoid.
 
-**Not fixed yet.** Left to try: keep a compact set of the spent keys in place of the claims.
+**Fix.** With no total a void keeps all its claims with keys. Under one the limit is a 32nd of it, if that is over 10,000. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md).
 
-Its case is `test/open/3526-479-a-large-voided-import-counts-again.py`.
+**What is left.** A larger void under a total still lets its claims go. A set of spent keys beside the claims would make a count depend on more than the claims held, as in [K12](K12-a-copy-of-an-expired-report-counts.md).
+
+**Test.** `TestAVoidKeepsItsClaimsWithKeysUnlessTheyAreAFlood`.

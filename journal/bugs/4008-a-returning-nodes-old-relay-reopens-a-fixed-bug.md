@@ -4,4 +4,8 @@ Found by a model that tested from outside. Under a total, a node was cut off unt
 
 **Cause.** The fix of 3520 has it offer those claims, where it used to drop them unseen.
 
-**Still open.** The lab has forgotten the resolve, so nothing tells this from a bug that was never fixed. We kept the fix of 3520, since a loss is worse than a false page. Left to try: keep resolves past the far horizon while a node that was away at their time is still on the roster.
+**Fix.** While a permanent node is away, the findings that were resolved last keep their resolves past the far horizon. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md).
+
+**What is left.** A node can still reopen a bug if more have been fixed since than a 32nd of the total, which is 6 million under a total of 200 million.
+
+**Test.** `TestATotalLeavesTheLatestFixedBugsTheirResolves`.

@@ -4,4 +4,4 @@ Found by a model that tested from outside. As 4008, with two sightings that only
 
 **Cause.** As in 4008.
 
-**Still open.** See [4008](4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md).
+**Fix and test.** See [4008](4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md).

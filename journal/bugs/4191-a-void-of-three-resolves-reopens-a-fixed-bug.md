@@ -4,4 +4,6 @@ Found by a model that tested from outside. An agent resolved a bug, and much lat
 
 **Cause.** A finding keeps only an origin's latest three far resolves.
 
-**Still open.** To keep all outgrew the total (3731). Left to try: also keep the first resolve after each kept witness.
+**Fix.** The first resolve that closes each origin's witnesses stays too. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md).
+
+**Test.** `TestTheFirstResolveAfterAWitnessStays`.

@@ -4,6 +4,6 @@ Found by a model that tried to break the second round of fixes, before any relea
 
 **Cause.** `--now` skips the check for a majority, so that a lab with dead machines can free a disk. The node never heard of the mistake, so the policy does not look looser.
 
-**Fix.** Not fixed yet. Left to try: exit with 1 wherever no majority has the policy, though it still takes effect there.
+**Fix.** `retain --now` now exits with 1 too if its node reaches under half of the lab, and says that the nodes in reach follow the policy. So it still frees their disks. A script that does that on purpose must allow for the exit code.
 
-**Test.** `test/open/4272-a-correction-with-now-through-a-cut-off-node.py`, which is expected to fail.
+**Test.** The script `retain-behind`.

@@ -4,4 +4,20 @@ It was a known limit, from the project's own journal. A claim that is published 
 
 A cut is sealed before it is marked for, so it is enough that one run comes between the seal and the drop. Nodes know from [bookmarks](../design/lost-or-expired.md) when the lab was last backed up. If that is within the grace, a drop waits the whole grace, as it does for a dead machine. The test is `TestARunOfABackupComesBetweenEachSealAndItsDrop`.
 
-So such a lab drops a grace later. One that is backed up less often than its grace still has the gap, and so does `--now`. Waiting for a daily run would cost a day's claims in disk on every node, and would let a forgotten job hold up expiry.
+So such a lab drops a grace later.
+
+## Backups that are further apart
+
+To have each cut wait for a daily run would cost a day's claims on every disk. So only the claims at risk wait. As it marks, a node looks for doomed claims that it has signed since the last run ended.
+It names their steps of the policy among the spans that all nodes spare, and proposes another round once a run has come. That lapses `--at-least` after the last run, so a forgotten job holds up nothing, and `retain --now` ends it.
+
+| Other way | Why not |
+| --- | --- |
+| Name each claim | Up to 4,096 spans would travel in each heartbeat for a whole cut. |
+| Let any node name what it has received since the run | A node that returns or refills would name everything. |
+
+Claims that such spans keep no longer count towards a total, or an import would push confirmed findings out.
+
+**Test.** `TestABackdatedClaimStaysForTheNextBackup`.
+
+**What is left.** A bookmark has the time at which its run ended, so a claim that is published during a run passes for saved. Left to try: date the bookmark by the run's start. And a node that is away at the cut names nothing.

@@ -39,6 +39,6 @@ and every stray whose claim is held elsewhere in the log goes with the drop. A s
 
 ## What is left
 
-A stray whose claim an earlier release has already dropped looks like a record that was left out, and a rebuild brings it back.
+A stray whose claim an earlier release has already dropped [is told apart](../bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md) only in a store that has lost nothing.
 
 Topic: The store

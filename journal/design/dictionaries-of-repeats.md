@@ -11,7 +11,7 @@ A dictionary's text is only *repeats*: stretches of 8 bytes or more that stand w
 Repeats are sorted by worth, so their order does not tell what stood beside what. Asking only that each 8 bytes be common would have let through a sentence of common words.
 
 What can remain after expiry is text that three or more claims had, until the last claim packed with that dictionary has gone. A secret that was published three times is such text,
-and so is the beginning that three secrets share. Withholding erases nothing, and the trainer does not know of it, so the same holds for withheld claims.
+and so is the beginning that three secrets share.
 
 The bug's case looked for `password=` and any 20 hex digits, and still found 1 to 7. Checked against the passwords that had been published, none was real, with three or eight tenths of the claims expired.
 
@@ -48,5 +48,18 @@ With `bench/anatomy`, one run each, 300,000 claims take 309 bytes each on the mi
 
 Those runs showed a mistake in renewal. It waited for as many bytes as the log had on the disk, so a log that had fallen behind with packing, and was mostly plain, waited up to three times too long.
 It now goes by at most a third of the plain size. The million then had four dictionaries, not two, and took 307.4.
+
+## Retiring them
+
+A node counts the withheld claims that have expired. Each time that number changes, it lists all its dictionaries in `log/retired`, and the packer frees each file of them. The list outlasts restarts, and catches frames that a slower peer sends later.
+
+| Weighed | Why not |
+| --- | --- |
+| Retire at each drop | A busy lab drops a quarter at a time. So each node would pack every claim four times, where now one node packs it once. |
+| Retire a dictionary once the horizon passes its date | It has only the date of its last claim, and a backdated one goes long before. |
+| Retire only those that have the claim's text | Nearly every claim has some common text, and a node that has missed the claim cannot look. |
+
+The cost is one packing of the whole log on each node, at a fifth of a core, for each cut that takes a withheld claim. A new or upgraded node of such a lab does it once too. It was not measured on a large store.
+One dictionary then serves claims of all ages, and each node has its own.
 
 Topic: The store
