@@ -62,7 +62,7 @@ const waiting = (c) =>
 const withdrawals = {
   retraction: "its agent retracted it",
   void: "the lab's authority voided it",
-  roots: "the observations that it rests on were withdrawn",
+  roots: "the claims that it rests on were withdrawn",
 };
 
 /** Says why a claim adds nothing to its finding's count. @param {Claim} c */
