@@ -117,6 +117,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Repair and readiness
 
 - [A repair link that is pulled from one end keeps its watermark](design/a-link-that-is-pulled-from-one-end.md)
+- [A retired survivor of a lost lab hands over](design/a-survivor-hands-over.md)
 - [Answering throughout a heal](design/answering-in-a-heal.md) (superseded)
 - [Catching up faster](design/catching-up.md)
 - [Ready, but outside the tree](design/cold-start.md)
@@ -302,7 +303,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3309b. A stray of the last release's drop comes back](bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md)
 - [3352b. A resolve dated by its fix hides that fix](bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md)
 - [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
+- [K12. A copy of an expired report counts](bugs/K12-a-copy-of-an-expired-report-counts.md)
+- [K14. The copy of a report with a malformed address counted again](bugs/K14-a-report-with-a-malformed-address-counts-again.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
+- [K3. The two roots hold each other's second copies](bugs/K3-the-roots-hold-each-others-copies.md)
 - [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
 - [K40. Pages that queued got `too-slow`](bugs/K40-pages-that-queued-got-too-slow.md)
 - [K42. A test started labs until it won a race](bugs/K42-a-test-started-labs-until-it-won-a-race.md)
@@ -311,6 +315,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [K6. An export succeeds without claims that only two lost disks held](bugs/K6-an-export-after-two-disks-are-lost.md)
 - [K63. Reads during a restore showed half of it](bugs/K63-reads-during-a-restore.md)
 - [K7. A backdated claim can expire between two backups](bugs/K7-a-backdated-claim-misses-every-backup.md)
+- [K71. A void leaves a run to a copy](bugs/K71-a-void-leaves-a-run-to-a-copy.md)
 - [K73. Only the latest 1,024 lost ancestors brought their descendants back](bugs/K73-only-the-latest-stranded-ancestors.md)
 - [K74. The lab may pack with a restore's dictionary](bugs/K74-the-lab-packs-with-a-callers-dictionary.md)
 - [001: A full store that had collected stayed full](bugs/001-full-store-never-shrinks-its-index.md)
@@ -775,6 +780,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1012. Under a policy, feeds repeated claims](bugs/1012-feeds-repeated-claims.md)
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
 - [1020. A crash and a new address left a node uncovered](bugs/1020-a-crash-and-a-new-address.md)
+- [1022. Without zones, a lost site takes its 201s](bugs/1022-without-zones-a-lost-site-takes-its-201s.md)
 - [1030. No policy bounded the store](bugs/1030-no-policy-bounds-the-store.md)
 - [1031. One bad page rebuilds the whole index](bugs/1031-one-bad-page-rebuilds-the-index.md)
 - [1032. A dry run gave 503 in a large store](bugs/1032-a-dry-run-gives-503-at-size.md)
@@ -1145,6 +1151,21 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4420. A garbled crash report had an empty name](bugs/4420-a-crash-with-an-empty-name.md)
 - [4421. A padded health report could not be passed on](bugs/4421-a-padded-report-could-not-be-passed-on.md)
 - [4422. A test's full disk got room back](bugs/4422-a-tests-full-disk-got-room-back.md)
+- [4500. Nothing expires after `--assume-ready`](bugs/4500-nothing-expires-after-assume-ready.md)
+- [4501. A node that is refilling counts itself](bugs/4501-a-node-that-is-refilling-counts-itself.md)
+- [4502. A rolled-back node's pending claims keep one copy for good](bugs/4502-a-rolled-back-nodes-pending-claims-keep-one-copy.md)
+- [4530. A passing read error makes expired claims pending](bugs/4530-a-passing-read-error-makes-expired-claims-pending.md)
+- [4531. A drop of a backlog gives up young claims](bugs/4531-a-drop-of-a-backlog-gives-up-young-claims.md)
+- [4532. A slow start gives up an unread part of the pool](bugs/4532-a-slow-start-gives-up-an-unread-pool.md)
+- [4533. A full pool forgets what it has read again](bugs/4533-a-full-pool-forgets-what-it-has-read-again.md)
+- [4560. A masked SARIF name joined different bugs](bugs/4560-a-masked-name-joins-different-bugs.md)
+- [4561. A signal made a Python stream skip an event](bugs/4561-a-signal-makes-a-python-stream-skip-an-event.md)
+- [4562. Python could not publish past a proxy's OK](bugs/4562-python-cannot-publish-past-a-proxys-ok.md)
+- [4563. A piped attachment was empty after the first log](bugs/4563-a-piped-attachment-is-empty-after-the-first-log.md)
+- [4564. A pager behind a balancer reported a false fall](bugs/4564-a-pager-behind-a-balancer-reports-a-false-fall.md)
+- [4565. A pager that was stopped in a dispute gave no warning](bugs/4565-a-pager-stopped-in-a-dispute-gives-no-warning.md)
+- [4840. A log file that is put back is ignored](bugs/4840-a-log-file-that-is-put-back-is-ignored.md)
+- [4920. A test completed a token by chance](bugs/4920-a-test-completed-a-token-by-chance.md)
 
 ### Reviews and whole-lab checks
 
