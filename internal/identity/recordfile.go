@@ -90,8 +90,9 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 	return registry, nil
 }
 
+// withdraws reports whether a record can have a position among View.Withdrawals.
 func (r *record) withdraws() bool {
-	return r.Kind == nodeRevocation || r.Kind == agentRevocation || r.Kind == void
+	return r.Kind == nodeRevocation || r.Kind == agentRevocation || r.Kind == void || r.Kind == featureLevel && r.Level >= CountingLevel
 }
 
 // orderWithdrawals puts those among some records in the order in which they arrived, and any others last. No other record moves.

@@ -253,17 +253,23 @@ func TestANewBundleKeepsTheOrderOfWithdrawals(t *testing.T) {
 		revocations = append(revocations, lab.RevokeAgent(name))
 	}
 	registry := open(t, fsys)
+	level, err := lab.Authority.RaiseLevel(identity.CountingLevel)
+	if err != nil {
+		t.Fatal(err)
+	}
+	add(t, registry, level) // which takes the second position
 	for i := range revocations {
 		add(t, other, revocations[len(names)-1-i])
 		add(t, registry, revocations[min(i, 2)]) // it stops before the last
 	}
+	add(t, other, level)
 	content, err := other.Bundled()
 	if err = errors.Join(err, disk.WriteAtomic(fsys, recordsDir+"/"+identity.BundledFile, content)); err != nil {
 		t.Fatal(err)
 	}
 	rekeyed := open(t, fsys)
 	for i, agent := range agents {
-		if signer, _ := rekeyed.Signer(agent.Enrolment()); signer.RevokedAt != uint64(i+1) {
+		if signer, _ := rekeyed.Signer(agent.Enrolment()); signer.RevokedAt != []uint64{1, 3, 4, 5}[i] {
 			t.Errorf("%s has RevokedAt %d", agent.Name(), signer.RevokedAt)
 		}
 	}

@@ -53,7 +53,7 @@ func (s *sealer) followResolves(p *Outcome, r *Draft) error {
 // move is the date that an item of a batch had, and the one that it was given.
 type move struct{ from, to uint64 }
 
-// mostMoved is how far past a resolve an observation is taken to have been moved: a stride, one more for a copy, and some for a batch's order.
+// mostMoved is how long after a resolve's date another still looks for observations that were moved past it.
 const mostMoved = 4 * second
 
 // resolvesAhead is Queries.ResolvesAhead for a signed draft whose date may move.
@@ -71,7 +71,7 @@ func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, err
 		}
 		finding, from = parent.Finding, from-min(from, mostMoved)
 	}
-	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64, Run: r.Run})
+	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64})
 }
 
 // earlierMove returns the date to which an earlier attempt was moved, or 0.
@@ -110,17 +110,12 @@ func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (ui
 	switch {
 	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }):
 		return 0, nil
-	case r.Kind == claim.Resolve:
-		bound = 0
-		for _, c := range ahead {
-			if c.Observes && c.At > resolvedAt && c.At <= resolvedAt+mostMoved && heard(c) {
-				bound = max(bound, c.At)
-			}
-		}
 	case r.BuiltAt != 0: // which it goes by
 		return 0, nil
-	default:
-		bound = max(bound, firstWithRun(ahead, resolvedAt))
+	case r.Kind == claim.Resolve:
+		bound = lastMoved(ahead, resolvedAt, heard)
+	case r.Run != "": // a copy must follow its original, and all of one import must keep one date
+		bound = max(bound, lastMoved(ahead, resolvedAt, heard))
 	}
 	if last := s.moved[resolvedAt]; last.from < r.At {
 		bound = max(bound, last.to)
@@ -131,12 +126,19 @@ func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (ui
 	return strideAfter(r.At, bound), nil
 }
 
-// firstWithRun returns the date of the first claim with the run that was moved past a resolve, or 0. A copy must not come before that.
-func firstWithRun(ahead []query.Dated, resolvedAt uint64) (first uint64) {
+// lastMoved returns the date of the last heard observation that was moved past a resolve, or 0. Each is within a stride of the one before.
+func lastMoved(ahead []query.Dated, resolvedAt uint64, heard func(query.Dated) bool) (last uint64) {
+	var dates []uint64
 	for _, c := range ahead {
-		if c.HasRun && c.At > resolvedAt && c.At <= resolvedAt+2*second && (first == 0 || c.At < first) {
-			first = c.At
+		if c.Observes && c.At > resolvedAt && heard(c) {
+			dates = append(dates, c.At)
 		}
 	}
-	return first
+	slices.Sort(dates)
+	for _, at := range dates {
+		if at <= max(last, resolvedAt)+strideOf(0) {
+			last = at
+		}
+	}
+	return last
 }

@@ -183,3 +183,15 @@ func TestNoDateEscapesAVoidOfThePresent(t *testing.T) {
 		n.say(n.ann, during)
 	})
 }
+
+func TestImportsThatRacePastAResolveCountOnce(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		first := n.say(n.ann, in(0, sighting))
+		n.say(n.ann, in(0, retractionOf(first)), in(5*time.Minute, resolveOf(first)))
+		ann, bob := time.Now().Add(-time.Millisecond), time.Now()
+		n.say(n.ann, asOf(ann, logOf("1")))
+		n.say(n.bob, asOf(bob, logOf("2")), asOf(bob, logOf("1")))
+		n.say(n.ann, asOf(ann, logOf("2")))
+		n.want("after both", 1, 1)
+	})
+}

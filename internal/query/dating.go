@@ -14,8 +14,8 @@ import (
 type Dated struct {
 	Origin      string
 	At, OwnTime uint64
-	// Observes and Resolves give its kind. HasRun says that it has the run which was asked about.
-	Observes, Resolves, HasRun bool
+	// Observes and Resolves give its kind.
+	Observes, Resolves bool
 
 	seq uint64
 }
@@ -24,7 +24,7 @@ type Dated struct {
 type DatedQuery struct {
 	From, To uint64
 	// Origin, if set, is whose they must be.
-	Origin, Run string
+	Origin string
 }
 
 // resolveTimes has the latest date of any resolve among the first so many claims of a step cache.
@@ -45,7 +45,6 @@ func (d *StepCache) latestResolve() uint64 {
 
 func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated, err error) {
 	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
-		run := d.runs.numbers[claim.DigestOf(query.Run)]
 		for i := range n {
 			c := &d.Claims[i]
 			if c.At < query.From || c.At > query.To {
@@ -56,7 +55,7 @@ func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated
 				if own > c.At && c.States() && !c.Observes() {
 					own = v.ownTime(&err)(c)
 				}
-				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, run != 0 && (c.Run == run || c.Report == run), c.Seq})
+				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, c.Seq})
 			}
 		}
 		return err

@@ -14,3 +14,6 @@ Only this release makes reports, so no history of 1a5a7f9 alone changes. The old
 We first meant it only for a claim whose key is its report. `TestTheLastReleasesImportUndoesNoRetraction` then showed a fifth way: `--run` on the first import, and none on the second.
 
 A rule of the count would hold across a split too, but the old import reads only its own node, so it has never had that.
+
+**Still open** where the node lacks the retraction, as on an empty disk in a split: see its case in `test/open`. To that node the request is any observation with a run, which it must take while it catches up.
+Left to try: the rule of the count above, at a new feature level. It was not built, since it would serve only the command of 0.3.0.

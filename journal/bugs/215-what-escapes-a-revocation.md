@@ -46,3 +46,11 @@ So a fix needs a second time, from the node that signed. Each place for it that 
 `void` said that it had voided what the agent "signed" in the span, and now says "dated". `void --since` with an early enough time, or `revoke`, takes such a claim, with honest ones.
 
 The fourth option was built later, with neighbouring dates joined into one void: see [the node's record of arrivals](../design/arrivals.md). The test is `void-misdated.txtar`.
+
+## A claim that is backdated after the void is signed: fixed
+
+A void that ends in the future missed these, since no command runs to sign a further one. The node now answers 503 to a new claim whose date would escape a void of the present, and names the void's end.
+To date it within the span would have changed an `at`, and so the id. The test is `TestNoDateEscapesAVoidOfThePresent`.
+
+**Still open.** A void only warns of a backdated claim that is pending, since no node notes when that came. Left to try: note that in the pool.
+A further void also takes a later honest claim with one of its dates. A record that names ids would not, but needs a feature level and a rule of the count. Neither was built.

@@ -14,6 +14,8 @@ that." (docs/import.md)
 **Cause:** the import gives all its claims one default_at (internal/tools/importer/clock.go), but putRight in internal/api/request.go judges each
 request alone. It leaves the first ones an hour ahead, and corrects the rest, so each agent is first with some logs.
 
-**Not fixed yet.** Left to try: give one `default_at` one date, and refuse the rest of that import.
+**Fix.** Where a request could have several dates, the node looks in its finding. If the agent's import has dated observations there by another correction, and none by this one, it keeps that.
+So the wrong date reaches no further finding. To refuse the rest would have left the first claims ahead, and failed an import that did nothing wrong.
+A retry of a claim that was stored with a date far ahead now gets that claim, too.
 
-Its case is `test/open/3259-one-import-gets-two-dates-and-a-race-counts-twice.py`.
+**Test.** `TestAnImportKeepsOneDateInAFinding`.

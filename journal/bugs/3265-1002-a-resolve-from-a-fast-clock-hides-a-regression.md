@@ -9,7 +9,6 @@ Found by a model that tested from outside. A resolve hides a later regression if
 
 **Cause:** a resolve and an observation are ordered by their dates alone.
 
-**Not fixed yet.** Left to try: have an observation follow the resolves that its node had accepted by then, whatever their dates. A draft did so and
-passed this case, but invented regressions after a refill and after a retracted resolve, so it was left out.
+**Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md). That entry has what is left: an observation with `at` or `built_at`, or from a node that has yet to hear of the resolve.
 
-Its case is `test/open/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.py`.
+**Test.** `TestASightingFollowsTheResolveThatItsNodeHadHeard`.

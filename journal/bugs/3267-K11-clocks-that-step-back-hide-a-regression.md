@@ -8,7 +8,6 @@ Found by a model that tested from outside. When three clocks of five go back a m
 
 **Cause:** the node moves a right `default_at` to the time of most hosts, and a resolve and an observation are ordered by their dates alone.
 
-**Not fixed yet.** Left to try: have an observation follow the resolves that its node had accepted by then, whatever their dates. A draft did so and
-passed this case, but invented regressions after a refill and after a retracted resolve, so it was left out.
+**Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md). That entry has what is left: an observation with `at` or `built_at`, or from a node that has yet to hear of the resolve.
 
-Its case is `test/open/3267-K11-clocks-that-step-back-hide-a-regression.py`.
+**Test.** `TestASightingFollowsTheResolveThatItsNodeHadHeard`.

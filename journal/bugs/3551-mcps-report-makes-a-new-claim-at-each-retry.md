@@ -10,6 +10,6 @@ Found by a model that tested from outside. MCP's `report` makes another claim ea
 
 **Cause:** importReport in internal/tools/mcp/report.go takes no pin, so the importer dates each call anew.
 
-**Not fixed yet.** Left to try: keep the first call's date, as `observe` does.
+**Fix.** The server keeps the first call's date for those arguments, attachments and that state of the file. If the node refuses all of a repeat, as once it is before the horizon, the call is dated anew.
 
-Its case is `test/open/3551-mcps-report-makes-a-new-claim-at-each-retry.py`.
+**Test.** `TestAReportThatIsRepeatedIsOneClaim`.

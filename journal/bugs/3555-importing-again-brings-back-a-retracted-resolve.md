@@ -13,7 +13,6 @@ withdrawn when its unchanged file is imported again." (CHANGELOG.md)
 **Cause:** keyer.key in internal/tools/importer/keys.go gives a key only to observations and derivations, and a resolve can have none. So each import
 dates the line anew, and it is another resolve.
 
-**Not fixed yet.** Left to try: make unchanged input the same request. A draft skipped a retraction or resolve that its agent had made since the file
-last changed. It reopened bugs that the file itself resolves, and trusted the file's date, so every line needs the same treatment.
+**Fix.** [Each line of an unchanged file is the same request](../design/an-unchanged-file-is-one-request.md) at every import.
 
-Its case is `test/open/3555-importing-again-brings-back-a-retracted-resolve.py`.
+**Test.** `TestASecondImportBringsBackNothingThatWasRetracted` and `TestASecondImportOfAnUnchangedFileChangesNoCount`.

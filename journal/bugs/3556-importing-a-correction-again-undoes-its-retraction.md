@@ -14,7 +14,6 @@ withdrawn when its unchanged file is imported again." (CHANGELOG.md)
 **Cause:** keyLine in internal/tools/importer/keys.go gives no key to a line that follows a retraction in its finding, and looks up the history only
 if it has a run. If the node lacks that retraction's parent, this holds for every later line, in any finding.
 
-**Not fixed yet.** Left to try: make unchanged input the same request. A draft skipped a retraction or resolve that its agent had made since the file
-last changed. It reopened bugs that the file itself resolves, and trusted the file's date, so every line needs the same treatment.
+**Fix.** [Each line of an unchanged file is the same request](../design/an-unchanged-file-is-one-request.md) at every import.
 
-Its case is `test/open/3556-importing-a-correction-again-undoes-its-retraction.py`.
+**Test.** `TestASecondImportBringsBackNothingThatWasRetracted` and `TestASecondImportOfAnUnchangedFileChangesNoCount`.

@@ -13,6 +13,7 @@ node lacks, so that retraction waits. The observation gets 202 local. After the 
 **Cause:** the first request was ordered after the pending retraction, which may be in any finding. For one with `at`, timesToPass in
 internal/publish/sides.go leaves pending times out, and earlierAttempt in order.go looks no further, so it does not find the first.
 
-**Not fixed yet.** Left to try: let a dated request also try the pending times in `earlierAttempt`.
+**Fix.** A request with `at` that is old enough to have followed a guess also looks among its agent's own claims of that date. That holds after the retraction is accepted elsewhere or purged.
+It costs such a request one look-up of its finding.
 
-Its case is `test/open/3570-a-local-claim-sent-again-with-its-at-is-a-second.py`.
+**Test.** `TestARetryWithTheRepliesAtFindsWhatFollowedAPendingRetraction`.

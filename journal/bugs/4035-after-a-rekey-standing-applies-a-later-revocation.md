@@ -14,6 +14,6 @@ node is rekeyed by the guide, and keeps `data/`. Ask it which findings stood at 
 records/bundled is read before records/learned, and has them in another order. For the same reason a watch that resumes from between the two gets 410
 after a rekey, where a restart gives it the fall. CONTROL only restarts it.
 
-**Not fixed yet.** Left to try: keep the records' stamp with each point and answer `inexact` on a mismatch, or have a rekey keep the records' order.
+**Fix.** `records/learned` now lists the bundle's revocations and voids too, and its order wins. Earlier releases read that file as before. A stamp in each point would only have said `inexact`, and changed a format.
 
-Its case is `test/open/4035-after-a-rekey-standing-applies-a-later-revocation.py`.
+**Test.** `TestANewBundleKeepsTheOrderOfWithdrawals`.

@@ -13,7 +13,6 @@ a second observation. Once it is back, the agent retracts, and then sends the lo
 **Cause:** save in internal/mesh/state.go sets RefilledAt only for an untrusted disk. An Unproven one is Trusted, and peers saw no later epoch of it.
 CONTROL remounts the disk as it was.
 
-**Not fixed yet.** Left to try: treat a disk that may have been rolled back as refilled, so that a request from before its start is not moved past a
-retraction.
+**Fix.** A disk that may be an image counts as refilled at the node's start. The cost is availability: a reboot looks the same, so a request from before it that never arrived gets 410 if its agent has since retracted or observed in that finding.
 
-Its case is `test/open/4037-after-an-image-a-retry-undoes-its-retraction.py`.
+**Test.** `TestADiskThatMayBeAnImageCountsAsRefilledAtItsStart`, with `TestARequestFromBeforeARefillIsNotMovedPastARetraction`.

@@ -4,4 +4,6 @@ Found by a model that tested from outside. One of two hosts came back with an em
 
 **Cause.** A new disk has no lived time, and takes a peer's only up to its own clock.
 
-**Still open.** Taking any peer's word would let one wrong node stop all publishes. Left to try: take it only on a disk with no past, in a lab of under three hosts.
+**Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). Nodes record the dates that they give while any has lived to a later time than the lab's, so they need not agree on when a step has stood.
+
+**Test.** `TestDatesAreKeptWhileAnyNodeHasLivedToALaterTime`.

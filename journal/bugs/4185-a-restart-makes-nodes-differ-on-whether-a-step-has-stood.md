@@ -4,4 +4,6 @@ Found by a model that tested from outside. One of two hosts stayed slow for `--a
 
 **Cause.** How long a step back had stood was kept only in memory.
 
-**Still open.** It is saved now, but the nodes still differ by the time since the last save and the time down, and the case still fails. Left to try: have drops follow a step back at half of `--at-least`, and dating only at its end.
+**Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). Nodes record the dates that they give while any has lived to a later time than the lab's, so they need not agree on when a step has stood.
+
+**Test.** `TestDatesAreKeptWhileAnyNodeHasLivedToALaterTime`.

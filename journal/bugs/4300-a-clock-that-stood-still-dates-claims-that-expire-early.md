@@ -4,4 +4,6 @@ Found by a model that read the fix of 3268. A machine that was down for days boo
 
 **Cause.** Nothing on that node is later than its clock, so it cannot tell this from a quick restart.
 
-**Still open.** To refuse would stop publishes on every node that restarts in a split. Two forms of a hold after the heal were built, and each bred worse bugs: see [Lived time](../design/age-is-lived-time.md). Left to try: a hold on only the span of dates that proved slow, which all nodes keep until a fixed time.
+**Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). A node that has yet to meet a majority records the dates that it gives.
+
+**Test.** `TestAClaimAgesByTheClockThatDatedIt` and `TestACutSparesWhatASlowClockHasJustDated`.

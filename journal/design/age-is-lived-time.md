@@ -36,6 +36,6 @@ Our wrong guess was that a publish must never be refused for its clock. Refusing
 - A node whose clock was fast for over `--at-least`, with too few hosts to outvote it, refuses undated publishes once it is put right, until `retain --now`.
 - Each node writes its manifest once a minute, and heartbeats under a policy have one more number. A node of an earlier release can still lead an early drop.
 
-[4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) is what a node cannot notice.
+[4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) is what a node cannot notice. Such claims [age by the clock that dated them](aging-by-the-dating-clock.md).
 
 Topic: Expiry

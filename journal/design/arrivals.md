@@ -63,7 +63,7 @@ Neighbouring dates share one void, unless another claim of the agent lies betwee
 - A claim is covered only if its whole entry lies in the span. Past 1,000 further voids none is signed, since 100,000 took 11.6 MB on every node.
 - The fault tests pass `--dated-only`, since their checker knows a void by its span, and a retry after a pause can arrive more than 5 s after its date.
 
-**What is left.** A void only warns of what is or was pending, and cannot cover what is backdated after it is signed. A further void also takes any later claim with such a date.
+**What is left.** A void only warns of what is or was pending. What is backdated after it is signed is refused. A further void also takes any later claim with such a date.
 
 ## Three faults that the whole suite found
 

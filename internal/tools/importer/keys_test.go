@@ -21,6 +21,7 @@ func TestWhichLinesGetAKey(t *testing.T) {
 		{`{"kind":"observe","run":"r"}`, inPipe, `"key":"r"`},
 		{`{"kind":"observe","run":"r","key":null,"at":null}`, inFile, `"key":"r"`},
 		{`{"kind":"observe","run":"r","key":"own"}`, inFile, `"key":"own"`},
+		{`{"kind":"observe","run":"r","key":""}`, inFile, `"key":"r"`},
 		{`{"kind":"observe","run":"r","key":7}`, inFile, `"key":7`},
 		{`{"kind":"derive"}`, inFile, `"key":"line:`},
 		{`{"kind":"derive"}`, inPipe, ``},

@@ -1,0 +1,33 @@
+# Dating a sighting by what its node had heard
+
+Bugs 3265 and 3267.
+
+## The problem
+
+The open count orders a resolve and an observation by their dates. A resolve from a fast clock, or an observer's slow one, hid a regression for good, though the observer's node held the resolve.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Sign a mark that only the open count reads | Built as a draft. It needed a new version of blocks, and took 30,000 observations of one resolved finding from 25,900 a second to 8,300. It followed retracted resolves (3753), and took a first fill as heard at any time (3755). |
+| Name the heard resolves in the observation, and count by that | Exact, and moves no date. It changes every place that works out lateness, and both checkers. Not built. |
+| Move the date | Chosen. No block and no rule of the count changes, so a mixed lab agrees. |
+
+An observation with no `at` or `built_at` is dated just after its group's latest live resolve, if [the record of arrivals](arrivals.md) is sure that the node had that by the request's time.
+A resolve passes only observations that were moved so, past a live resolve. So a wrong date never spreads beyond a bug that has one already.
+
+## Wrong guesses
+
+- One microsecond after the resolve would give equal requests one id, so a sighting after a retraction would be taken for a retry. A date moves by whole seconds instead, and its fraction names the request.
+- A copy first followed the claim with its own run. Two racing imports were then each first with some logs, and counted 2 (`TestImportsThatRacePastAResolveCountOnce`).
+  A run now follows all moved observations that were heard by its request's time, which is one time for a whole import.
+
+## Cost, and what is left
+
+- Such an observation's `at` is as wrong as the resolve's. If the resolve is then retracted, no other closes the bug before that date. To move that one too would hide the crashes of new builds (3753).
+- In a lab that has any resolve or retraction, each undated observation looks its finding up. It scans the finding only while a resolve is ahead. We did not time this.
+- A resolve that is ahead still hides an observation with `at` or `built_at`.
+- It also hides one whose node had not heard of it. Two histories give the same claims: in a split a bug is seen and then resolved; or it is resolved by a fast clock and then seen.
+
+Topic: Counting
