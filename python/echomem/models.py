@@ -184,6 +184,8 @@ class Group:
     resolved_by: str | None = None
     methods: int = 0
     claims: int = 0
+    open_nodes: int = 0
+    open_methods: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -225,6 +227,8 @@ class Finding(View):
     group: Group | None = None
     same_as: str | None = None
     holds: bool = False
+    open_nodes: int = 0
+    open_methods: int = 0
 
 
 @dataclass(frozen=True, slots=True)
