@@ -1,0 +1,48 @@
+package crashlog
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"tallowreach.example/echomem/internal/pattern"
+)
+
+// A Setting is what may tell apart two reports with one run, which name no process. It is no part of the run, since a copy may lack it.
+type Setting struct {
+	Lines  []string // the line numbers in its frames
+	Before string   // a hash of the program's last line before it, or ""
+}
+
+var (
+	namesProcess = pattern.Lazy(`==[0-9]+==|pid=[0-9]`)
+	frameLine    = pattern.Lazy(`(?m)^#[0-9]+ .*?\.\w+:([0-9]+)`)
+)
+
+// SettingIn returns as much as a Fault's Text shows.
+func SettingIn(text string) (s Setting) {
+	for _, m := range frameLine().FindAllStringSubmatch(text, shownFrames) {
+		s.Lines = append(s.Lines, m[1])
+	}
+	return s
+}
+
+// Differs reports whether two settings disagree in something that both have.
+func (s Setting) Differs(other Setting) bool {
+	both := min(len(s.Lines), len(other.Lines))
+	return !slices.Equal(s.Lines[:both], other.Lines[:both]) || s.Before != "" && other.Before != "" && s.Before != other.Before
+}
+
+// noteSetting gives a fault that of its last report.
+func (f *Fault) noteSetting(cache *frameCache) {
+	r := f.last
+	f.last = nil
+	if r == nil || r.pid != "" || namesProcess().MatchString(r.values) {
+		return
+	}
+	f.Setting = new(SettingIn(r.text(cache)))
+	if r.lineBefore != "" {
+		sum := sha256.Sum256(append(f.LastRun[:], r.lineBefore...))
+		f.Setting.Before = hex.EncodeToString(sum[:2]) // too little to confirm a guess at the line
+	}
+}
