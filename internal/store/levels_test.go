@@ -157,3 +157,29 @@ func TestAVersionRisesAsARootBecomesACopyAndCeasesToBeOne(t *testing.T) {
 		steps = version.Steps
 	}
 }
+
+// All the logs of one import have one date, so each comes out of order.
+func TestLogsThatShareNoRunHaveNoConclusionJudgedAgain(t *testing.T) {
+	const each = 300
+	w := newWorld(t, 1, 3)
+	s := openPlain(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	for _, crash := range w.logs(1, numbered("run-", each)...) {
+		w.infer(1, crash)
+	}
+	read := func() {
+		f, _, err := s.Finding(exploitableX)
+		must(t, err)
+		w.equal("count", f.Count, 1)
+	}
+	ingest(t, s, w.claims...)
+	read()
+	date := w.now()
+	for _, run := range numbered("log-", each) {
+		w.make(w.enrolments[2], claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: "crashes", Run: run, At: date})
+	}
+	ingest(t, s, w.claims...)
+	must(t, s.checkpoints.take()) // or a flush in the background would be counted too
+	if allocated := allocatedBy(read); allocated > each*8192 {
+		t.Fatalf("it allocated %d bytes", allocated)
+	}
+}
