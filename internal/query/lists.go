@@ -49,25 +49,6 @@ func fallingOfSorted(findings []uint64) tally.Falling {
 	}
 }
 
-// numbered lists one of some lists, with its number before each key.
-func numbered(lists []list, n uint64, from []byte, fn func([]byte, uint64) bool) error {
-	whole := binary.AppendUvarint(nil, n)
-	size := len(whole)
-	return lists[n](from, func(key []byte, seq uint64) bool {
-		whole = append(whole[:size], key...)
-		return fn(whole, seq)
-	})
-}
-
-// unnumbered undoes what numbered does to a key.
-func unnumbered(lists []list, key []byte) (n uint64, rest []byte, err error) {
-	n, size := binary.Uvarint(key)
-	if size <= 0 || n >= uint64(len(lists)) {
-		return 0, nil, ErrBadCursor
-	}
-	return n, key[size:], nil
-}
-
 // findShortest returns whichever of some lists is clearly the shortest, or else the first. The first so many
 // are too dear to measure. It reads ever more of each of the others until one ends. A key costs far less than the finding behind it.
 func findShortest(lists []list, dear int) (choice uint64, err error) {
