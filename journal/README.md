@@ -44,6 +44,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Conclusions that rest on their roots](design/conclusions-rest-on-roots.md)
 - [Counting methods](design/counting-methods.md)
 - [Counting standing claims without a walk at ingest](design/counting-what-stands.md)
+- [Dating a sighting by what its node had heard](design/dating-by-what-was-heard.md)
 - [Joining findings that are one bug](design/joining.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
@@ -56,6 +57,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A policy from a stale node](design/a-policy-from-a-stale-node.md)
 - [A store that levels off](design/a-store-that-levels-off.md)
 - [Age is lived time](design/age-is-lived-time.md)
+- [A claim ages by the clock that dated it](design/aging-by-the-dating-clock.md)
 - [Brief drops](design/brief-drops.md)
 - [Cheaper collections](design/cheaper-collections.md) (superseded)
 - [Crossing a cut](design/crossing-a-cut.md)
@@ -76,6 +78,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Importers, agents and the page
 
 - [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md)
+- [An unchanged file is the same requests](design/an-unchanged-file-is-one-request.md)
 - [Attachments](design/attachments.md)
 - [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md) (superseded)
 - [Drawing a lineage](design/drawing-lineage.md)
@@ -305,6 +308,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
 - [K12. A copy of an expired report counts](bugs/K12-a-copy-of-an-expired-report-counts.md)
 - [K14. The copy of a report with a malformed address counted again](bugs/K14-a-report-with-a-malformed-address-counts-again.md)
+- [K15. A wrong clock that nobody outvotes](bugs/K15-a-wrong-clock-that-nobody-outvotes.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
 - [K3. The two roots hold each other's second copies](bugs/K3-the-roots-hold-each-others-copies.md)
 - [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
@@ -1164,6 +1168,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4563. A piped attachment was empty after the first log](bugs/4563-a-piped-attachment-is-empty-after-the-first-log.md)
 - [4564. A pager behind a balancer reported a false fall](bugs/4564-a-pager-behind-a-balancer-reports-a-false-fall.md)
 - [4565. A pager that was stopped in a dispute gave no warning](bugs/4565-a-pager-stopped-in-a-dispute-gives-no-warning.md)
+- [4820. A line with an empty key comes back after its retraction](bugs/4820-a-line-with-an-empty-key-comes-back.md)
 - [4840. A log file that is put back is ignored](bugs/4840-a-log-file-that-is-put-back-is-ignored.md)
 - [4920. A test completed a token by chance](bugs/4920-a-test-completed-a-token-by-chance.md)
 
