@@ -174,7 +174,9 @@ class Reckoning:
                         users[r.run].add(c.origin)
         resolved = max((c.at for c in members if c.kind == "resolve" and c not in self.withdrawn), default=0)
         roots = (r for c in standing for r in self.grounds[c])
-        return standing, len({r.origin for r in roots if (dates[r.run].time() if r.run else r.code_time) > resolved})
+        return standing, len(
+            {r.origin for r in roots if (dates[r.run].time() if r.run else r.code_time) > resolved}
+        )
 
     def _numbers(self, members: list[Claim]) -> Json:
         standing, still_open = self._judge(members)
