@@ -12,7 +12,7 @@ and nobody else, then report it again.
 **Cause:** under open=true only the count is the open one. `nodes` and `methods` still count the witnesses from before the resolve
 (internal/tools/notify/state.go, selection.reachedBy, and the node's threshold and list filter alike).
 
-**Not fixed yet.** Left to try: give each finding `open_nodes` and `open_methods`, and have open thresholds use them. A draft that took each origin's
-latest open claim made a regression fall as more sightings came, so take its first.
+**Fix.** From feature level 4 on, a resolved finding has `open_nodes` and `open_methods`, and open lists, watches and pagers go by them.
+See [dating runs and builds](../design/dating-runs-and-builds.md).
 
-Its case is `test/open/3000-one-machine-pages-a-regression-past-min-nodes.py`.
+**Test.** `TestAnOpenThresholdGoesByTheOpenNodesAndMethods`, `TestAnOpenSelectionGoesByTheOpenNodesWhereThereAreAny`.

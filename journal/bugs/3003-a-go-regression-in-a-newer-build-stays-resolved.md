@@ -16,7 +16,8 @@ instead of its `at`." (docs/reference/counting.md). docs/import.md excuses only 
 **Cause:** crashlog/run.go, run, hashes only the stack, so both logs have one run; counting dates a run by its first report, whatever built_at says;
 and cmd/echomem/import.go, publishFiles, prints no word of a claim that changed nothing.
 
-**Not fixed yet.** Left to try: give a log with no process id one report for each `--built-at`. In a model that cut hidden regressions from 495 to
-134, but old panics that are imported with today's commit then reopen. At least, have the import say that it took the log for an old one.
+**Fix.** The import records a panic's line numbers and the line before it. If those differ from every report of that run in the lab, and the code is
+no older than the resolve, it gives the panic a second run. A log in which neither differs, or with no `--built-at`, is still a copy.
+See [dating runs and builds](../design/dating-runs-and-builds.md).
 
-Its case is `test/open/3003-a-go-regression-in-a-newer-build-stays-resolved.py`.
+**Test.** `TestScripts/import-rerun`.

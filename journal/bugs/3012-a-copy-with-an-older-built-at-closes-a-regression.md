@@ -11,9 +11,9 @@ panics or stackless UBSan no copying is needed: an old build's own crash may hav
 **Promise:** "If Cy imports Ann's log, that is a copy, and adds nothing" (docs/tutorial.md). "A root with a `run` is as late as that run's first
 report", where "'Earlier' and 'first' go by id" (docs/reference/counting.md).
 
-**Cause:** a guess: internal/counting dates a run by the least time of its reports, and not by the first of them.
+**Cause:** internal/counting dates a run by the least time of its reports, and not by the first of them.
 
-**Not fixed yet.** Left to try: date a run by its first report, and not by the least time of any. A draft that went on using a retracted first report
-dated the run wrongly for good.
+**Fix.** From feature level 4 on, a run has the time of its first claim that is not withdrawn.
+See [dating runs and builds](../design/dating-runs-and-builds.md).
 
-Its case is `test/open/3012-a-copy-with-an-older-built-at-closes-a-regression.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a regression is copied with an older build".

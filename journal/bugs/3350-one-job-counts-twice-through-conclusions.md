@@ -16,8 +16,7 @@ never stand on that run alone" (docs/reference/counting.md).
 **Cause:** counting/acts.go, tie, knows only the ties of the roots beneath the finding's own claims. Bob's root has the bare hash as its run, and the
 claim that ties that hash to job-17 is in "reported", where the count of "exploitable" never looks.
 
-**Not fixed yet.** Left to try: judge and date each root among its own finding's observations. In a model of about 7,000 findings that took counts
-that are too high from 515 to 0. It changes counts, so it needs a feature level, and it must not make each log of an import judge every conclusion
-again.
+**Fix.** From feature level 4 on, a root that is a copy in its own finding is no ground for a conclusion.
+See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
-Its case is `test/open/3350-one-job-counts-twice-through-conclusions.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a job's logs are copied".

@@ -13,7 +13,7 @@ docs/reference/counting.md speaks only of roots, so the two pages disagree.
 
 **Cause:** query/basis.go, basis, and chains.go judge a conclusion by its observations alone; no derivation on the way is looked at.
 
-**Not fixed yet.** Left to try: have a conclusion need, in each finding beneath it, a derivation that itself still stands. Asking only whether that is
-withdrawn is not enough. It changes counts, so it needs a feature level.
+**Fix.** From feature level 4 on, a conclusion needs a sound parent in each of its parents' findings, and a withdrawn derivation is not sound.
+See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
-Its case is `test/open/3351-a-conclusion-outlives-its-retracted-parent.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a step between is retracted".

@@ -16,7 +16,8 @@ from before a resolve reopens nothing" allows it, so the fault is in the rule.
 
 **Cause:** counting/evaluation.go, settle, compares built_at with when the resolve was published. A resolve has no time for its fix.
 
-**Not fixed yet.** Left to try: take code that was built at a resolve's own time as later than it, and have the recipe and MCP date a resolve by its
-fix. In a model that took hidden regressions from 556 to 0. Guessing from the builds that were seen invented 704.
+**Fix.** The manual dates a resolve by its fix, MCP's `resolve` takes that time, and code of that very time reopens (3352b). A resolve that gives no
+time still hides a crash of its fix, which looks just like one of the commit before.
+See [dating runs and builds](../design/dating-runs-and-builds.md).
 
-Its case is `test/open/3352-built-at-hides-a-fix-that-did-not-work.py`.
+**Test.** `TestMCPDatesAResolveByItsFix`.

@@ -10,7 +10,7 @@ Found by a model that tested from outside. A resolve that is dated by its fix is
 
 **Cause:** counting/claim.go, Tested. Code of the resolve's very time passes for old.
 
-**Not fixed yet.** Left to try: take code that was built at a resolve's own time as later than it, and have the recipe and MCP date a resolve by its
-fix. In a model that took hidden regressions from 556 to 0. Guessing from the builds that were seen invented 704.
+**Fix.** From feature level 4 on, a `built_at` that equals the resolve's `at` is later.
+See [dating runs and builds](../design/dating-runs-and-builds.md).
 
-Its case is `test/open/3352b-a-resolve-dated-by-its-fix-hides-that-fix.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "the fix itself crashes".

@@ -14,8 +14,7 @@ each import one of the old logs, are told that it is a copy, and derive "exploit
 **Cause:** counting/resolves.go, lateness, dates a root's run only by the claims of the finding that is counted. The run's first report is in
 "reported".
 
-**Not fixed yet.** Left to try: judge and date each root among its own finding's observations. In a model of about 7,000 findings that took counts
-that are too high from 515 to 0. It changes counts, so it needs a feature level, and it must not make each log of an import judge every conclusion
-again.
+**Fix.** From feature level 4 on, a root is judged and dated among the observations of its own finding.
+See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
-Its case is `test/open/3353-a-conclusion-from-an-old-log-reopens-a-fixed-bug.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a conclusion from a copy of an old log".

@@ -16,8 +16,7 @@ pages disagree.
 **Cause:** counting/runs.go, judge, gives a run to the first claim that uses it in the finding that is counted, though that claim's root is a copy in
 its own finding. As in 3350, the roots' own finding is never asked.
 
-**Not fixed yet.** Left to try: judge and date each root among its own finding's observations. In a model of about 7,000 findings that took counts
-that are too high from 515 to 0. It changes counts, so it needs a feature level, and it must not make each log of an import judge every conclusion
-again.
+**Fix.** From feature level 4 on, a conclusion from copies does not stand, and uses no run.
+See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
-Its case is `test/open/3359-a-runs-own-reporter-is-called-its-copier.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a copier concludes first".

@@ -9,9 +9,9 @@ Found by a model that tested from outside. A conclusion counts though a parent h
 
 **Promise:** "A claim's parents are what it would fall without." (docs/concepts.md)
 
-**Cause:** derivationsBeneath in internal/query/beneath.go asks only whether a derivation is withdrawn, and the new crash stands in for the old.
+**Cause:** a conclusion needed only some root in each finding beneath it, so the new crash stood in for the old.
 
-**Not fixed yet.** Left to try: have a conclusion need, in each finding beneath it, a derivation that itself still stands. Asking only whether that is
-withdrawn is not enough. It changes counts, so it needs a feature level.
+**Fix.** From feature level 4 on, a derivation is sound only if it has a sound parent in each of its own parents' findings.
+See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
-Its case is `test/open/3743-a-conclusion-stands-on-a-parent-that-has-fallen.py`.
+**Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a step has fallen with its crash".
