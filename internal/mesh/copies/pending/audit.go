@@ -1,7 +1,6 @@
 package pending
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -148,7 +147,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 }
 
 func lots(byOrigin queues, old bool) (all []lot) {
-	for _, origin := range slices.Sorted(maps.Keys(byOrigin)) {
+	for _, origin := range byOrigin.names() {
 		all = append(all, lot{byOrigin[origin], old})
 	}
 	return all

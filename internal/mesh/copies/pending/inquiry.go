@@ -81,7 +81,7 @@ func (q *Inquiry) advance() {
 	for len(q.unasked) > 0 {
 		switch l := q.link; {
 		case l == nil:
-			q.visit(slices.Min(slices.Collect(maps.Keys(q.unasked))))
+			q.visit(q.unasked.names()[0])
 		case l.Closed() || q.unasked[l.Peer().Name].len == 0 || l.Open() && l.Hello().Level < answersInquiries:
 			name := l.Peer().Name
 			if !l.Closed() {

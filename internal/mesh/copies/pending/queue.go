@@ -1,6 +1,11 @@
 package pending
 
-import "tallowreach.example/echomem/claim"
+import (
+	"maps"
+	"slices"
+
+	"tallowreach.example/echomem/claim"
+)
 
 // chunkIDs is about how many ids a queue keeps in one piece of memory.
 const chunkIDs = 4096
@@ -52,4 +57,9 @@ func (all queues) push(origin string, id claim.ID) {
 		all[origin] = new(queue)
 	}
 	all[origin].push(id)
+}
+
+// names returns the keys in the order of their first ids. No queue may be empty.
+func (all queues) names() []string {
+	return slices.SortedFunc(maps.Keys(all), func(a, b string) int { return all[a].chunks[0][0].Compare(all[b].chunks[0][0]) })
 }
