@@ -240,3 +240,14 @@ func TestARekeyedDiskOwesOnlyIfItIsOld(t *testing.T) {
 		})
 	}
 }
+
+// A container's entry point may do this at every start.
+func TestANewOwnerAfterACrashRaisesNoDoubt(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	awaitWhole(l)
+	l.Kill(0, 2)
+	must(t, exec.Command("chown", "-R", "--reference", l.NodeDir(0), l.NodeDir(0)).Run())
+	l.Start(0)
+	l.AwaitReady(0)
+}

@@ -64,11 +64,11 @@ A start on ZFS counts as a reboot. Each epoch has a new manifest file, so a copy
 
 ## A copy that is written over a crashed node's files
 
-The manifest now notes when `node.key` was last changed. No node writes that file, a copy over the folder does, and no program can set that time back.
-We had rejected the time of change because `chown -R` moves it. But it need not make the disk old: it makes it unproven, as a reboot does. A new key is exempt.
+Each start now reserves 16 KiB past the end of the folder's lock file, and the manifest says so. A copy over the folder truncates that file, which frees the room. A start that follows a crash and finds it gone counts as a reboot.
+The first form went by the key file's time of change, and failed in two ways: [4610](4610-a-chown-counts-as-a-reboot.md).
 
-Test: `TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder`, after a crash. **Cost:** the start after a `chown` or `chmod` of the key counts as a reboot, and the manifest has one more optional field.
-A copy that writes into the existing files and leaves the key alone, as `rsync --inplace` does, still shows nothing.
+Test: `TestACopyFromTheLastRunShowsThoughItIsWrittenOverTheFolder`, after a crash. **Cost:** so does a start after a crashed node's lock file was deleted. The manifest has one more optional field.
+A copy that writes into the existing files and leaves that one alone, as `rsync --inplace` does, still shows nothing. Nor does any on a file system that reserves no room.
 
 ## Several machines: two attempts
 
