@@ -38,6 +38,9 @@ const (
 // Full reports whether the disk has no room for publishes. It never waits.
 func (s *Store) Full() bool { return s.health.crowded.Load() || s.Unwritable() == ErrFull }
 
+// Roomy reports whether the disk is far from Full.
+func (s *Store) Roomy() bool { return s.free() > s.health.headroom()+mostInFlight }
+
 // headroom is the room that neither publishes nor the index's routine merges may take. It is for the index that is still in memory,
 // for claims that peers have accepted, and for those that they will accept since their indexes, merged at other moments, are smaller.
 func (h *health) headroom() int64 {

@@ -23,9 +23,10 @@ Its parents stay since [3525](3525-an-absent-nodes-pending-claim-loses-its-paren
 
 ## One live copy: fixed
 
-A holder's audit now takes in the copies of any node that has given no sign for 10 s, as it did those of a retired one, and begins as soon as one goes away. They stay mere copies, so 912 does not come back,
+A holder's audit now takes in the copies from after the horizon of any node that has given no sign for 10 s, as it did those of a retired one, and begins as soon as one goes away. They stay mere copies, so 912 does not come back,
 and those that turn out stale, as in 911, end by [3524](3524-a-holder-that-slept-says-pending-for-good.md). The 10 s keep a restart from spreading a pool.
 
 Test: `TestAHolderCopiesThePendingClaimsOfANodeThatIsAway`, which then loses both first disks.
 
-**Cost.** A node with a pool reads it once more when another goes away. The copies take room in a few more pools, within their budgets, so a disk that has less room than its budget can fill, as in 910. A purge while their node is away must reach every holder within a minute.
+**Cost.** A node with a pool reads it once more when another goes away. The copies take room in a few more pools, on disks that have [room to spare](4612-an-absent-nodes-copies-fill-a-third-disk.md). A purge while their node is away must reach every holder within a minute.
+A claim that is already before the horizon when its node goes away still has one live copy: [4614](4614-a-stale-copy-spreads.md).

@@ -31,6 +31,8 @@ func (s *memStore) DiscardCopies(ids []claim.ID) {
 	}
 }
 
+func (s *memStore) Roomy() bool { return !s.node.cramped }
+
 // onlyHolder leaves one copy of a node's pending claim, and returns the node that has it.
 func (w *world) onlyHolder(c int32, home *node) *node {
 	holders := w.pooling(c, home)
@@ -88,5 +90,39 @@ func TestAHolderCopiesWhatARolledBackNodeHasLost(t *testing.T) {
 		home.cutPower()
 		home.start()
 		w.copiedAgain(15*time.Second, holder, c)
+	}
+}
+
+func TestAnAbsentNodesCopiesFillNoDisk(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	each(w.all, func(n *node) { n.cramped = true })
+	home := w.all[2]
+	c := w.orphans(home, 1)[0]
+	holder := w.onlyHolder(c, home)
+	home.kill()
+	w.run(time.Minute)
+	if pools := len(w.pooling(c, nil)); pools != 1 || holder.status().OneCopy == 0 {
+		t.Errorf("%d pools have the claim, and the gauge is %d", pools, holder.status().OneCopy)
+	}
+}
+
+func TestWhatMayHaveExpiredGoesToNoOtherPool(t *testing.T) {
+	t.Parallel()
+	for _, imported := range []bool{false, true} {
+		w := expiring(t, setup{nodes: 5})
+		home := w.all[4]
+		c := w.orphans(home, 1)[0]
+		holder := w.onlyHolder(c, home)
+		holder.store.adopted[c] = imported
+		holder.kill()
+		home.ingest(w.claims[c].parents...)
+		w.within(3*grace, "dropped", func() error { return unless(len(w.holding(c)) == 0) })
+		if !imported {
+			home.kill()
+		}
+		holder.start()
+		w.run(3 * time.Minute)
+		atMost(t, "other pools with the claim", len(w.pooling(c, holder)), 0)
 	}
 }

@@ -49,6 +49,8 @@ type node struct {
 	thawsAt, perByte, sentBy time.Duration
 	// poolRoom, unless it is 0, is how many claims its pool takes.
 	poolRoom int
+	// cramped is set if its disk is nearly full.
+	cramped bool
 	// apart has all of its tree links refused. So are those between two camps.
 	apart bool
 	camp  int

@@ -45,6 +45,8 @@ type Audit struct {
 type lot struct {
 	ids *queue
 	old bool
+	// surplus is that of their Confirms.
+	surplus bool
 }
 
 // keepsOldCopies is the feature level of the first release in which a cut discards no copy. Any other must adopt an old claim.
@@ -102,29 +104,32 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 	a.listing, a.beganAt, a.roster, a.horizon = true, a.links.Now(), r.Hash, horizon
 	away := a.absence.take()
 	unheard, lacked := a.Inquiry.take()
+	// Any other claim's own node is there to answer for it.
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
-		ours := !p.Copy || p.Node == r.Self.Name || r.RankOf(home) == r.Len()
-		ours = ours || home.Ephemeral && !r.Self.Ephemeral // its node may have vanished
-		ours = ours || away[p.Node]
-		ours = ours || lacked[p.ID]
-		// A node that has just lost a peer may be cut off from the parent of an old copy, which has been accepted and has expired.
-		return ours && (listed == nil || p.ID.Clock() >= horizon)
+		ours := p.Node == r.Self.Name || r.RankOf(home) == r.Len()
+		return ours || home.Ephemeral && !r.Self.Ephemeral // its node may have vanished
 	}
-	byOrigin, old, doubtful, before := queues{}, queues{}, queues{}, map[*peers.Peer]uint64{}
+	byOrigin, old, surplus, doubtful, before := queues{}, queues{}, queues{}, queues{}, map[*peers.Peer]uint64{}
 	for _, p := range a.peers.All() {
 		before[p] = p.Vouched
 	}
 	var err error
 	a.links.Work(func() {
 		_, err = a.store.ScanPool(0, func(p store.Pooled) bool {
-			if p.Copy && (p.ID.Clock() < horizon || unheard[p.Node] != 0) && !away[p.Node] {
+			young := p.ID.Clock() >= horizon // any other may have been accepted elsewhere, and have expired
+			if p.Copy && (!young || unheard[p.Node] != 0) && !away[p.Node] {
 				doubtful.push(p.Node, p.ID)
 			}
-			if !p.Copy && p.ID.Clock() < horizon {
-				old.push(p.Origin, p.ID)
-			} else if answersFor(p) {
+			switch {
+			case !p.Copy && young:
 				byOrigin.push(p.Origin, p.ID)
+			case !p.Copy && (answersFor(p) || away[p.Node]):
+				old.push(p.Origin, p.ID)
+			case answersFor(p) && (young || listed == nil): // a node that has just lost a peer may be cut off from an old copy's parent
+				byOrigin.push(p.Origin, p.ID)
+			case young && (away[p.Node] || lacked[p.ID]):
+				surplus.push(p.Origin, p.ID)
 			}
 			delete(lacked, p.ID)
 			return true
@@ -136,7 +141,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 		}
 		a.Inquiry.begin(doubtful, unheard, lacked)
 		stillOpen := a.UnderReplicated()
-		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, append(lots(byOrigin, false), lots(old, true)...), nil
+		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, slices.Concat(lots(byOrigin, lot{}), lots(old, lot{old: true}), lots(surplus, lot{surplus: true})), nil
 		for _, p := range a.peers.All() {
 			p.Vouched, p.Audit.Polled = p.Vouched-min(p.Vouched, before[p]), false
 		}
@@ -146,9 +151,10 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 	})
 }
 
-func lots(byOrigin queues, old bool) (all []lot) {
+func lots(byOrigin queues, like lot) (all []lot) {
 	for _, origin := range byOrigin.names() {
-		all = append(all, lot{byOrigin[origin], old})
+		like.ids = byOrigin[origin]
+		all = append(all, like)
 	}
 	return all
 }
@@ -207,7 +213,7 @@ func (a *Audit) makePage(s *pass) {
 		most = firstPage
 	}
 	adopt := a.open[s.origin].old && s.peer.Link.Peer().Level < keepsOldCopies
-	page := &wire.Confirm{Cut: a.own(), Adopt: adopt, IDs: ids.front(min(ids.len-s.lacked, most))}
+	page := &wire.Confirm{Cut: a.own(), Adopt: adopt, Surplus: a.open[s.origin].surplus, IDs: ids.front(min(ids.len-s.lacked, most))}
 	for i := range page.IDs {
 		page.Pending = append(page.Pending, uint16(i))
 	}
