@@ -8,3 +8,9 @@ Found by a model, on real processes, before any release had it.
 
 **Fix.** Such a date is left, and its claims are named in the warning. Voiding it and telling the true number was the other way. But a void cannot be undone, and the operator can always add one.
 `TestScripts/void-misdated` holds it.
+
+**The dates between.** A further void also spanned every gap in which the node held no claim of the agent, however long. So it took honest claims that came later with any date in that gap.
+A model that recorded a lab with random backdating saw 16 claims voided outside any span; we did not trace those, but this would explain them.
+Gaps of over a millisecond are now left open, unless that takes over 1,000 voids. The cost is more records, up to that limit. The test is `TestFurtherVoidsBridgeOnlyTheGapsThatTheyMust`.
+
+**Still open** for a later claim with the very same date: see [215](215-what-escapes-a-revocation.md), and its case in `test/open`.

@@ -56,7 +56,7 @@ A new pager's first start with `--from now` waits for a node that has the call.
 ## `void`
 
 A void still names a span of `at`, so its record and the count are unchanged. The command also voids the dates of what the agent's node signed within the span.
-Neighbouring dates share one void, unless another claim of the agent lies between, so one import costs one record.
+Dates within a millisecond share one void, unless another claim of the agent lies between, so one import costs one record. Longer gaps are bridged only to stay within 1,000 voids.
 
 - Only the signing node's times are used. Another may have had an honest claim late, from a split, and a void cannot be undone. It warns instead.
 - A claim that is dated within 5 s of its arrival goes by its date. Otherwise each void would take the claims that were in flight at its start.
