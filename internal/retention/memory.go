@@ -40,7 +40,8 @@ func (c *Collector) saveKept() {
 	}
 }
 
-// Lived returns what was last saved. A store under a policy that has saved none has lived until its last claim came.
+// Lived returns what was last saved. A store under a policy that has saved none has lived until its last claim came,
+// or until that policy was signed.
 func (c *Collector) Lived() manifest.Lived {
 	saved, policy := c.store.Manifest().Record().Lived, c.policy()
 	if saved.Offered != 0 || !policy.Expires() || c.store.Arrivals == nil {
@@ -48,6 +49,7 @@ func (c *Collector) Lived() manifest.Lived {
 	}
 	_, last := c.store.Arrivals.Around(time.Now())
 	at := int64(c.store.Arrivals.Of(max(1, last.End) - 1).At())
+	at = max(at, min(int64(policy.Issued), time.Now().UnixMicro()))
 	return manifest.Lived{Sure: at, Offered: at, Policy: policy.Issued}
 }
 

@@ -101,6 +101,16 @@ func TestAStoreThatSavedNoLivedTimeHasLivedUntilItsLastClaimCame(t *testing.T) {
 	}
 }
 
+func TestAQuietStoreThatSavedNoLivedTimeHasLivedUntilItsPolicyWasSigned(t *testing.T) {
+	l := newLoneStore(t)
+	l.ingest(0)
+	time.Sleep(time.Millisecond)
+	l.latest.Issued = uint64(time.Now().UnixMicro())
+	if got := l.Lived().Sure; got != int64(l.latest.Issued) {
+		t.Errorf("it has lived until %d, and the policy is of %d", got, l.latest.Issued)
+	}
+}
+
 func TestACutKeepsByTheRulesOfTheLevelThatProposedIt(t *testing.T) {
 	for level, want := range map[int]uint64{KeepLevel - 1: 1, KeepLevel: 3} {
 		l := newLoneStore(t)
@@ -134,5 +144,23 @@ func TestASilentRestoreRunsUntilItsOwnAgentOrTheAuthorityEndsIt(t *testing.T) {
 		if end(l); l.Restoring() {
 			t.Errorf("%s does not end it", name)
 		}
+	}
+}
+
+func TestAParentThatTheLastCutLetGoIsNotAwaited(t *testing.T) {
+	l := newLoneStore(t)
+	awaitAbsent := func(age time.Duration) store.Prefix {
+		id := newLoneStore(t).ingest(age)[0].ID
+		l.sign(0, claim.Claim{Kind: claim.Relay, Parents: []claim.ID{id}})
+		return store.Prefix(id[:])
+	}
+	l.ingest(0)
+	spared, cut := awaitAbsent(3*time.Hour), l.propose()
+	l.do(cut, Mark, Drop, Settle)
+	gone := awaitAbsent(4 * time.Hour)
+	cut.Round++
+	l.do(cut, Mark)
+	if awaited := l.Awaited(cut); !awaited.Covers(spared) || awaited.Covers(gone) {
+		t.Errorf("it awaits %x, and should await only %x", awaited, spared)
 	}
 }

@@ -13,6 +13,7 @@ CONTROL the publishing stops early.
 **Cause:** not traced. A stuck node holds 400 claims, and two index runs of 4.4 MiB each, with 0.5 MiB free: too little to rewrite either. It shows in
 some runs only.
 
-**Not fixed yet.** Left to try: keep room to rewrite the largest run of the index, or rebuild it from the log.
+**Not fixed yet.** It did not show in 13 more runs of its case. Nor did it in 72 stores of 9 to 17 MiB that were filled, dropped from in parts, and filled again.
+By reading, `shrinkTables` stops at the first run that has no room, though a later one might free some. Left to try: go on to the others, keep room to rewrite the largest run of the index, or rebuild it from the log.
 
 Its case is `test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py`.

@@ -4,6 +4,6 @@ Found by a model that tried to break the second round of fixes, before any relea
 
 **Cause.** An upgraded node has no record of the time since its last claim.
 
-**Fix.** Not fixed yet. Left to try: start from the time at which the old release last ran, or show the delay in the status.
+**Fix.** It starts from the date of its policy, if that is later, as a new disk does. A quiet spell after both is still not counted, since the old release kept no record of it, and it looks like a clock that has leapt.
 
-**Test.** `test/open/4273-an-upgrade-forgets-a-quiet-spell.py`, which is expected to fail.
+**Test.** `TestAQuietStoreThatSavedNoLivedTimeHasLivedUntilItsPolicyWasSigned`.

@@ -1,10 +1,10 @@
 """As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2.
 
-Steps: a bug is reported. One node of three is cut off, two of its agents report it too, and it goes down. The others resolve the bug, and
+Steps: a bug is reported. One node of three is cut off, two of its agents report it too, and it goes down. The others resolve the bug and eight more, and
 the far horizon passes. Start the node. With CONTROL the policy has no total.
 Right: the finding is gone, or its open_count is 0.
 Promise: the lab keeps "resolves, so that a node which comes back with old witnesses reopens no bug"; "No drop raises a count" (docs/expiry.md).
-Cause: sweep.pass in internal/retention/marking/sweep.go keeps no far resolve for its own sake, while unshared claims are now spared through a
+Cause: keepResolved in internal/retention/marking/resolved.go keeps only the latest far resolves, while unshared claims are now spared through a
 restart. de97a1f passes only because the finding goes there, unshared witnesses and all.
 """
 
@@ -28,6 +28,8 @@ async def main(scratch: Path) -> str:
         c.kill(signal.SIGTERM)
         split()
         await say(a, kind="resolve", parents=[first])
+        for other in await noise(a, 8):
+            await say(a, kind="resolve", parents=[other])
         await short_policy(lab, *(() if CONTROL else ("--total", "20")))
         await pass_horizon([a, b], which="horizon" if CONTROL else "far_horizon")
         await lab.up()
