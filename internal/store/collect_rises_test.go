@@ -104,16 +104,18 @@ func TestATotalLeavesTheLatestFixedBugsTheirResolves(t *testing.T) {
 	for _, subject := range numbered("fixed", 15) {
 		resolves = append(resolves, w.resolve(1, w.observe(0, subject)))
 	}
-	flaky := w.observe(0, "flaky")
-	for range 20 { // which take one place
-		w.resolve(1, flaky)
+	deep := w.observe(0, "deep")
+	for _, subject := range numbered("derived", 20) {
+		deep = w.derive(0, subject, deep)
 	}
+	w.resolve(1, deep)
 	sweep := w.sweepPast()
-	sweep.Policy.Total, sweep.Away = 32*10, 1
+	sweep.Policy.Total, sweep.Away = 32*18, 1
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the latest", true, resolves[6:]...)
 	w.holds(s, "the rest", false, resolves[:6]...)
+	w.holds(s, "a bug with too many ancestors", false, deep)
 	sweep.Away = 0
 	collect(t, s, sweep)
 	w.holds(s, "any, once no node is away", false, resolves...)

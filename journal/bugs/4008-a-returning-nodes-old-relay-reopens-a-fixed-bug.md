@@ -6,6 +6,6 @@ Found by a model that tested from outside. Under a total, a node was cut off unt
 
 **Fix.** While a permanent node is away, the findings that were resolved last keep their resolves past the far horizon. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md).
 
-**What is left.** A node can still reopen a bug if more have been fixed since than a 32nd of the total, which is 6 million under a total of 200 million.
+**What is left.** A node can still reopen a bug whose resolves have over 256 ancestors, or if the bugs that were fixed since fill a 32nd of the total.
 
 **Test.** `TestATotalLeavesTheLatestFixedBugsTheirResolves`.

@@ -18,12 +18,12 @@ Those stay too. [The counting rules](../../docs/reference/counting.md#what-expir
 
 | Bug | What stays now | Not chosen |
 | --- | --- | --- |
-| 4008, 4190: a returning node's witnesses outlived the resolve | In a cut that was proposed while a node was away, the last resolve of the findings that were resolved last, one for each 32 claims of the total | Dropping those witnesses unshared, which is the loss of 3520. Keeping all resolves then, since in a large lab some node is always away. Keeping them with nobody away, which was built first, and only took room. |
+| 4008, 4190: a returning node's witnesses outlived the resolve | In a cut that was proposed while a node was away, the last resolve of the findings that were resolved last, within a 32nd of the total | Dropping those witnesses unshared, which is the loss of 3520. Keeping all resolves then, since in a large lab some node is always away. Keeping them with nobody away, which was built first, and only took room. |
 | 4191: one void took an origin's three resolves | The first resolve that closes each origin's witnesses, up to nine | The first after every kept claim. Each resolve keeps a parent, which could keep an earlier resolve, without end. |
 | 3357: a copier came to have its own evidence | The first givers of a kept claim that has none of its own | Every claim with new evidence, which is nearly every claim. The givers of all shared pieces, which can chain. |
 | 3526: a large voided import counted again | All of it with no total, and up to a 32nd of a total | No limit under a total, where a flood would push out confirmed findings. |
 
-The resolves are chosen by number and not by the room that they take, since that depends on young claims, on which nodes may differ.
+The resolves were at first limited by their number, and their ancestors then [took the whole total](../bugs/4650-fixed-bugs-push-out-open-ones.md).
 
 ## Cost
 

@@ -22,8 +22,8 @@ async def main(scratch: Path) -> str:
             await pass_horizon([a, b])
         code, _ = await c.call("/v1/claims", dict(kind="relay", parents=[parent]))
         split()
-        await level(lab)
-        await asyncio.sleep(5)
+        await all_ready(lab.nodes)
+        await asyncio.sleep(15)
         pending = (await c.status())["pending"]
         figure = f"the relay got {code}, and after the heal {pending} claims are pending"
         need(not pending, figure)

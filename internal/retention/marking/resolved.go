@@ -3,39 +3,65 @@ package marking
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/seqset"
 )
 
-// resolved has each finding's latest far resolve. A node that is away may hold witnesses that it closes, and will spare those.
-type resolved map[uint64]counting.Claim
+// farResolve is a resolve from before the far horizon. A node that is away may hold witnesses that it closes, and will spare those.
+type farResolve struct {
+	counting.Claim
+	finding uint64
+}
 
-func byTime(order counting.Order) func(a, b counting.Claim) int {
-	return func(a, b counting.Claim) int {
+// mostOfAResolved bounds the claims that one finding takes of Far.Resolved, and so the work of finding that it has too many.
+const mostOfAResolved = 256
+
+// keepResolved keeps each finding's last far resolve, the latest first, while Far.Resolved has room for all its resolves and their ancestors.
+// It counts those whether or not they stay anyway, which depends on young claims, on which nodes may differ.
+func (m *Marking) keepResolved(ctx context.Context, claims Claims, all []farResolve) (err error) {
+	order := claims.Order(&err)
+	slices.SortFunc(all, func(a, b farResolve) int {
 		if a.At == b.At {
-			return order(&a, &b)
+			return order(&b.Claim, &a.Claim)
 		}
-		return cmp.Compare(a.At, b.At)
-	}
-}
-
-func (r resolved) add(claims Claims, c *counting.Linked) (err error) {
-	if last, known := r[c.Finding]; !known || byTime(claims.Order(&err))(last, c.Claim) < 0 {
-		r[c.Finding] = c.Claim
-	}
-	return err
-}
-
-// keepResolved keeps the latest of them, once all have been added.
-func (m *Marking) keepResolved(ctx context.Context, claims Claims, r resolved) (err error) {
-	all := slices.SortedFunc(maps.Values(r), byTime(claims.Order(&err)))
-	for i := max(0, len(all)-m.far.Resolved); i < len(all) && err == nil; i++ {
-		err = m.Keep(claims, all[i].Seq)
-	}
+		return cmp.Compare(b.At, a.At)
+	})
 	if err != nil {
 		return err
 	}
+	byFinding := map[uint64][]uint64{}
+	for i := range all {
+		byFinding[all[i].finding] = append(byFinding[all[i].finding], all[i].Seq)
+	}
+	var counted seqset.Set
+	for i := range all {
+		room, resolves := min(m.far.Resolved-int(counted.Len()), mostOfAResolved), byFinding[all[i].finding]
+		if resolves[0] != all[i].Seq || len(resolves) > room {
+			continue
+		}
+		more, err := withAncestors(claims, resolves, &counted, room)
+		if err == nil && len(more) <= room {
+			for _, seq := range more {
+				counted.Add(seq)
+			}
+			err = m.Keep(claims, resolves[0])
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
 	return m.finishWork(ctx, claims)
+}
+
+// withAncestors returns some claims and their ancestors, but for those in a set. It stops once it has over so many.
+func withAncestors(claims Claims, seqs []uint64, except *seqset.Set, most int) (found []uint64, err error) {
+	for stack := slices.Clone(seqs); len(stack) > 0 && len(found) <= most && err == nil; {
+		if seq := pop(&stack); !except.Contains(seq) && !slices.Contains(found, seq) {
+			found = append(found, seq)
+			stack, err = claims.Parents(stack, seq)
+		}
+	}
+	return found, err
 }
