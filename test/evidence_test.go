@@ -251,3 +251,19 @@ func TestANewOwnerAfterACrashRaisesNoDoubt(t *testing.T) {
 	l.Start(0)
 	l.AwaitReady(0)
 }
+
+func TestACopyThatIsWrittenOverAVolumeShows(t *testing.T) {
+	t.Parallel()
+	l, scratch := lab.New(t, lab.Plan{Nodes: 3}), lab.Scratch(t)
+	volume, aside := filepath.Join(scratch, "volume"), filepath.Join(scratch, "copy")
+	must(t, os.Mkdir(volume, 0o700))
+	l.Start(1, 2)
+	l.Serve = []string{"--data", volume}
+	l.Start(0)
+	awaitWhole(l)
+	l.Kill(0, 2)
+	must(t, exec.Command("cp", "-a", volume, aside).Run())
+	must(t, exec.Command("cp", "-a", aside+"/.", volume).Run())
+	l.Start(0)
+	wantRefusalsFor(t, l, 3*time.Second, 0)
+}

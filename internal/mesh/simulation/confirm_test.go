@@ -196,15 +196,17 @@ func TestAHandoverGoesToANewHostEachTime(t *testing.T) {
 
 func TestAHolderThatLacksWhatItIsSentIsPassedOver(t *testing.T) {
 	t.Parallel()
-	w := running(t, setup{nodes: 20})
-	leaf := w.all[19]
-	w.holderFor(leaf).tamper = func(message wire.Message) wire.Message {
-		if answer, ok := message.(*wire.Confirmed); ok {
-			clear(answer.Held)
+	for nodes, rank := range map[int]int{20: 19, 30: 15} { // a root, and a leaf of both trees
+		w := running(t, setup{nodes: nodes})
+		n := w.all[rank]
+		w.holderFor(n).tamper = func(message wire.Message) wire.Message {
+			if answer, ok := message.(*wire.Confirmed); ok {
+				clear(answer.Held)
+			}
+			return message
 		}
-		return message
+		w.storedWithin(500*time.Millisecond, n.publish())
 	}
-	w.storedWithin(500*time.Millisecond, leaf.publish())
 }
 
 // The first holder takes the pool, and stops before it has the log.
