@@ -18,7 +18,7 @@ async def main(scratch: Path) -> str:
         node.binary = os.environ["ECHOMEM"]
         await lab.up()
         if CONTROL:
-            await command(node, "upgrade", "finalize", "--authority", lab.dir / "authority.key")
+            await command(node, "upgrade", "finalize", "--authority", next(scratch.rglob("authority.key")))
         chain = [(await observe(node, "bug", verdict="crashes"))[1]]
         for verdict in ("controls-pc", "exploitable"):
             request = {"kind": "derive", "subject": "bug", "verdict": verdict, "parents": [chain[-1]["id"]]}
