@@ -96,9 +96,14 @@ func (k *kinship) reach(origin uint32, end uint64) (origins lineage.Set) {
 	return k.withLenders(origins, origin, end)
 }
 
+// reachesAny is false of a claim that cannot have changed another as it came.
+func (k *kinship) reachesAny(r *tally.Row) bool {
+	return r.Role == counting.Retraction || k.repeats[r.Seq]
+}
+
 // reachOf is reach for one claim, as it came.
 func (k *kinship) reachOf(r *tally.Row, origin uint32) lineage.Set {
-	if r.Role != counting.Retraction && !k.repeats[r.Seq] {
+	if !k.reachesAny(r) {
 		return nil
 	}
 	return k.reach(origin, r.Seq+1)

@@ -25,3 +25,8 @@ func (v *View) AsOf(m RecordsMark) *counting.SignerTable {
 	}
 	return v.past[m.Withdrawals]
 }
+
+// hasRecordsOf reports whether a signer table is the present one or an earlier one, and not that of a dry run.
+func (v *View) hasRecordsOf(signerTable *counting.SignerTable) bool {
+	return signerTable == v.SignerTable || signerTable == v.past[signerTable.Applied()]
+}

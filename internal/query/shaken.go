@@ -71,15 +71,12 @@ func (h *home) originsIn(groups []uint32) (origins lineage.Set) {
 	return origins
 }
 
-// originsReached returns those whose conclusions may depend on an enrolment's claims in a finding. reach tells that from its home.
-func (v *View) originsReached(signerTable *counting.SignerTable, finding uint64, enrolment uint32, reach func(h *home, origin uint32) lineage.Set) (origins lineage.Set, err error) {
+// originsReached returns those whose conclusions may depend on an enrolment's claims in a finding. reach tells that from its kinship.
+func (v *View) originsReached(signerTable *counting.SignerTable, finding uint64, enrolment uint32, reach func(k *kinship, origin uint32) lineage.Set) (origins lineage.Set, err error) {
 	origin := v.SignerTable.Origin(enrolment)
 	s, err := v.Latest(finding)
 	if err == nil && !s.Dead && !signerTable.FormerRules() && s.Cited != lineage.One(enrolment) {
-		err = v.Withdrawals().withHome(finding, func(h *home) error {
-			origins = reach(h, origin)
-			return nil
-		})
+		err = v.withKinship(finding, v.Head.Claims, func(k *kinship) { origins = reach(k, origin) })
 	}
 	origins.Add(origin)
 	return origins, err

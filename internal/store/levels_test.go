@@ -183,3 +183,29 @@ func TestLogsThatShareNoRunHaveNoConclusionJudgedAgain(t *testing.T) {
 		t.Fatalf("it allocated %d bytes", allocated)
 	}
 }
+
+// The retraction changes the crash's finding after each of the conclusions, so the watch needs that as it was.
+func TestAWatchThatIsBehindReadsTheRootsFindingOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const conclusions = 500
+		w := newWorld(t, 1, 2)
+		s := openPlain(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+		watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 1}, Verdict: "summary"}, "")
+		must(t, err)
+		defer watch.Close()
+		for _, run := range numbered("run-", conclusions) {
+			w.derive(1, run, w.saw(1, "x", run))
+		}
+		w.retract(0, w.saw(0, "x", ""))
+		ingest(t, s, w.claims...)
+		told := 0
+		allocated := allocatedBy(func() {
+			for events := soon(t, watch.Next); len(events) > 0; events = soon(t, watch.Next) {
+				told += len(events)
+			}
+		})
+		if told != conclusions || allocated > conclusions*100_000 {
+			t.Fatalf("it told of %d, and allocated %d bytes", told, allocated)
+		}
+	})
+}
