@@ -27,6 +27,16 @@ func TestABackdatedClaimStaysForTheNextBackup(t *testing.T) {
 			awaitWhole(l)
 			backUp()
 			a.observeAgo(50*time.Hour, 1)
+			awaitWhole(l)
+			if freedBy == "--now" { // so that only the claim's node knows, or else only the run's
+				l.Stop(0)
+				l.Start(0)
+			} else {
+				l.Stop(1)
+				l.Wipe(1)
+				l.Start(1)
+			}
+			awaitWhole(l)
 			retain(l, 0, "--claims", "10")
 			awaitExpired(t, l, saved[0], l.All()...)
 			wantClaimsFor(t, l, time.Second, 11)

@@ -4,4 +4,6 @@ Found by a model that tried to break the fix of [K7](K7-a-backdated-claim-misses
 
 **Cause.** The fix goes by the time at which a run ended, and by the signing node's own record of when it published.
 
-**Still open.** Left to try: have the run's node record the head that it saved, and itself name the doomed claims that it has accepted since. That would also cover a claim that is published during a run, and one whose node is dead.
+**Fix.** The run's node remembers the head that it saved, and names every doomed claim that it has accepted since.
+
+**Test.** `TestABackdatedClaimStaysForTheNextBackup`.

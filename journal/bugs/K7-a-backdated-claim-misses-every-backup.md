@@ -20,4 +20,4 @@ Claims that such spans keep no longer count towards a total, or an import would 
 
 **Test.** `TestABackdatedClaimStaysForTheNextBackup`.
 
-**What is left.** A bookmark has the time at which its run ended, so a claim that is published during a run passes for saved. Left to try: date the bookmark by the run's start. And a node that is away at the cut names nothing.
+**What is left.** [The run's node names the rest](4653-a-backup-during-a-split-ends-the-wait.md), but only until it restarts. After that a claim is missed if it was published during the run, or its node was cut off for it, is away, or has lost its disk. Left to try: keep the run's place in the log in the manifest.

@@ -1,4 +1,4 @@
-"""A backdated claim expires between two backups if its node is away at the cut.
+"""A backdated claim expires between two backups if its node is away at the cut, and the backup's node has restarted.
 
 Right: it stays until the next run, as it does with CONTROL, where its node runs on.
 """
@@ -18,6 +18,8 @@ async def main(scratch: Path) -> str:
         await noise(a, 10)
         code, out = await cli(a, "backup", scratch / "backups")
         need(code == 0, f"harness: {out}")
+        a.kill(signal.SIGTERM)
+        await lab.up()
         claim = await say(c, kind="observe", subject="late", verdict="v", at=stamp(7200))
         await level(lab)
         if not CONTROL:
