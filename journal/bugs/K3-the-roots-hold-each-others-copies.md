@@ -24,7 +24,7 @@ None of the 28 pairs in a lab of eight then lost any. Test: `TestBothRootsAreLos
 | The root took turns between spares, and asked for 423 flushes in place of 320. | One deputy. |
 | It asked a node that was refilling, which pooled 176 claims in place of 25. | A deputy must have been covered since its link was made. |
 | The spare sent the root's claims back up the tree. | A flag in the Confirm says that they are spreading already. An earlier release ignores it. |
-| The spare lacked parents from the coming wave, and was sent those too: 1.051 blocks for each gained, where 1.05 are allowed. | The keeper is asked next. The deputy has the claim in its pool, and the parents are on their own nodes. |
+| The spare lacked parents from the coming wave, and was sent those too: 1.051 blocks for each gained, where 1.05 are allowed. | The keeper is asked next, with no blocks: reading them again took a large lab from 3.5 to 4.7 ms at p99, and it is now 3.5 to 4.0. The deputy has the claim in its pool, and the parents are on their own nodes. |
 
 **Cost.** A root sends its own claims once more, and the flush moves from the other root to the deputy. It is still one round trip and one flush, but two for a claim that cites one which no wave has carried yet.
 
