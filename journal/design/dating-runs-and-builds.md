@@ -21,7 +21,8 @@ An open threshold counted nodes from before the resolve (3000). The figures belo
 They cannot be in the run, since an excerpt would then count anew, and so would every log of an earlier release. So the import records them in its evidence, and compares them with the finding's claims.
 If every claim of that run differs, and the code is no older than the resolve, the panic gets a second run, named by the first and the resolve's time.
 
-Whatever cannot be compared is taken for the same log. The whole file's hash was no use alone, since a log grows. A node that lacks the resolve gives no second run, and importing again mends that.
+Whatever cannot be compared is taken for the same log. At first any other line before was proof, so a copy under a heading counted (4630). Now only its numbers may differ.
+The whole file's hash was no use alone, since a log grows. A node that lacks the resolve gives no second run, and only importing again mends that (4632).
 The model has no such details, so this rule was not scored.
 
 ## A fix's time

@@ -20,23 +20,23 @@ import (
 // code is no older than the resolve, and its setting shows that it is none of the lab's reports of that run. It then has a second run,
 // which all such reruns share until the next resolve. So they reopen the finding, and count once.
 
-// settingScheme starts the URI of the evidence that has a log's hash. The run, the lines and the line before follow.
+// settingScheme starts the URI of the evidence that has a log's hash. The run, the lines and the hashes of the line before follow.
 const settingScheme = "setting:"
 
 func settingURI(fault *crashlog.Fault) string {
 	if fault.Setting == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s%x/%s/%s", settingScheme, fault.LastRun, strings.Join(fault.Setting.Lines, ","), fault.Setting.Before)
+	return fmt.Sprintf("%s%x/%s/%s/%s", settingScheme, fault.LastRun, strings.Join(fault.Setting.Lines, ","), fault.Setting.Before, fault.Setting.Shape)
 }
 
 // settingIn returns the run and the setting that some evidence gives, and the hash of their log. The run is "" if it gives none.
 func settingIn(evidence []client.Evidence) (run string, setting crashlog.Setting, log string) {
 	for _, e := range evidence {
 		text, found := strings.CutPrefix(e.URI, settingScheme)
-		if parts := strings.Split(text, "/"); found && len(parts) == 3 {
+		if parts := strings.Split(text, "/"); found && len(parts) == 4 {
 			lines := strings.FieldsFunc(parts[1], func(r rune) bool { return r == ',' })
-			return "sha256:" + parts[0], crashlog.Setting{Lines: lines, Before: parts[2]}, e.SHA256
+			return "sha256:" + parts[0], crashlog.Setting{Lines: lines, Before: parts[2], Shape: parts[3]}, e.SHA256
 		}
 	}
 	return "", setting, ""
@@ -104,7 +104,7 @@ func (r *reruns) isRerun(request *client.Request, second string, resolved time.T
 	for _, c := range claims {
 		recorded, theirs, _ := settingIn(c.Evidence)
 		old := cmp.Or(c.BuiltAt, c.At).Before(resolved)
-		isOwnTry := !old && c.Agent == r.agent && (c.Run == run || c.Run == second)
+		isOwnTry := !old && !c.Retracted && !c.Revoked && c.Agent == r.agent && (c.Run == run || c.Run == second)
 		if isOwnTry || recorded != run && c.Run != run && c.Report != asReport {
 			continue
 		}
