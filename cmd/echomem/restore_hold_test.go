@@ -22,6 +22,8 @@ func TestAStoppedRestoreHoldsReadsUntilItIsRunAgain(t *testing.T) {
 	b := newBackedUp(t)
 	b.observe(10, year(2020))
 	b.add()
+	b.observe(1, year(2021))
+	b.add()
 	b.loseAllUnawares()
 	ctx, stop := context.WithCancel(t.Context())
 	b.atFirst("/v1/restore/frames", stop)
@@ -32,6 +34,8 @@ func TestAStoppedRestoreHoldsReadsUntilItIsRunAgain(t *testing.T) {
 	if !b.holdsReads() {
 		t.Fatal("a restart has ended the hold")
 	}
+	_, err := b.sound().Forget(t.Context(), time.Now())
+	must(t, err)
 	if r := b.restore(b.sound(), false); r.Held || b.holdsReads() {
 		t.Errorf("reads still wait, and it restored %+v", r)
 	}
@@ -50,5 +54,16 @@ func TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder(t *testing.T) {
 	}
 	if r := b.restore(b.sound(), true); !r.Whole || !r.Held || !b.holdsReads() {
 		t.Errorf("reads are answered, and it restored %+v", r)
+	}
+}
+
+func TestARestoreThatCannotEndAnEarlierTrysHoldFails(t *testing.T) {
+	b := newBackedUp(t)
+	b.observe(10, year(2020))
+	b.add()
+	_, err := b.node.HoldReads(t.Context(), "an earlier try", 0, 0)
+	must(t, err)
+	if _, err := b.sound().Restore(t.Context(), b.node.With(client.Operator("")), backup.RestoreOptions{Progress: noProgress}); client.TypeOf(err) != client.ProblemNotOperator {
+		t.Errorf("an agent's restore gave %v", err)
 	}
 }

@@ -13,6 +13,18 @@ type Hold struct {
 	From    uint64 `cbor:"5,keyasint,omitempty"`
 	To      uint64 `cbor:"6,keyasint,omitempty"`
 	Settled bool   `cbor:"7,keyasint,omitempty"`
+	// Late is set if this node was away as the restore began. Expired is the furthest that the horizon had come when it Settled.
+	Late    bool   `cbor:"8,keyasint,omitempty"`
+	Expired uint64 `cbor:"9,keyasint,omitempty"`
+}
+
+// Restored spans the clocks of the claims in the stretch that can be taken for the restore's. A Late node's stretch has all
+// that it missed, and among that only a claim which had expired cannot be a live one.
+func (h *Hold) Restored() Clocks {
+	if h.Late {
+		return Clocks{h.Brings.Earliest, min(h.Brings.Latest, h.Expired)}
+	}
+	return h.Brings
 }
 
 // Clocks is those from the Earliest to the Latest, both included.

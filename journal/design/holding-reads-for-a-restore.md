@@ -21,11 +21,11 @@ Before its first new claim, a restore places a *hold*, and waits up to 3 s for e
 It needs the operator's token, or any agent could stop the lab. A restore with nothing to bring places none, and needs none.
 
 No time ends a hold. Each node saves the latest 16 in its manifest, one for each backup's name, and a pull begins with word of them all. So a node that was away takes the hold before the first claim, and its end after the last. The trees tell only of those that are open or have just ended.
-Holds are ordered, and all nodes forget the earliest, so a node that returns with a forgotten one places it on nobody. A folder's name is that of its oldest snapshot, and an export's is its time.
+Holds are ordered, and all nodes forget the earliest, so a node that returns with a forgotten one places it on nobody. A folder's name is that of its newest snapshot (4592), and an export's is its time.
 
 The hold alone still paged all ten bugs of the case. A watch is a position in the log, so once it was let go it went through the restored claims one by one. So a node notes which stretch of its log came during a hold.
 At first a watch leapt over that, and told only the difference between its ends. That missed a live bug which was resolved and regressed meanwhile (4151). Then it passed over a finding whose claims were all older than the hold, which missed one that a heal brought meanwhile (4271).
-Now the restore gives the span of the clocks that the node lacks, before each request. A finding is passed over if it meets the threshold at neither end, and each node's latest claim in it is unchanged or in that span. A list of the ids would be exact, but there may be 200 million.
+Now the restore gives the span of the clocks that the node lacks, before each request. A finding is passed over if it meets the threshold at neither end, and each node's latest claim in it is unchanged or in that span. A list of the ids would be exact, but there may be 200 million. A node that was away takes only the part of the span that had expired (4593).
 
 ## Cost
 
@@ -39,6 +39,7 @@ Now the restore gives the span of the clocks that the node lacks, before each re
 ## What is left
 
 - Nodes of the last release ignore holds, so a restore is refused while one runs beside upgraded ones. One that is down meanwhile is not held when it returns (4158).
+- A lab that goes back to the last release forgets its holds, so a node that died in mid-restore can bring one back (4594).
 - `POST /v1/blocks` places no hold by itself.
 - A rebuild of the index may number the claims afresh. A stretch is then out of place, and a watch that goes through it gets the old events.
 

@@ -186,6 +186,7 @@ func (t *Table) Hear(heartbeat links.Heard) {
 			continue
 		} else if h == nil || h.Began < told.Began {
 			h = t.add(told.Name, told.Began, told.Brings)
+			h.Late = told.Ended || t.now().Sub(time.UnixMicro(int64(told.Began))) > newsFor
 		}
 		h.Brings = h.Brings.With(told.Brings)
 		switch heard := t.heardOf(h); {
@@ -210,12 +211,12 @@ func (t *Table) Synced(heartbeat links.Heard) {
 	}
 }
 
-// Advance settles the holds once all have ended, and saves any change.
-func (t *Table) Advance() {
+// Advance settles the holds once all have ended, and saves any change. furthest says how far the lab's horizon has ever come.
+func (t *Table) Advance(furthest func() uint64) {
 	open := t.find(func(h *hold) bool { return !h.Ended }) != nil
 	for _, h := range t.holds {
 		if !open && !h.Settled {
-			h.To, h.Settled = t.links.Store.Head(), true
+			h.To, h.Expired, h.Settled = t.links.Store.Head(), furthest(), true
 		}
 	}
 	if !slices.EqualFunc(t.holds, *t.known, func(h *hold, known manifest.Hold) bool { return h.Hold == known }) {

@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/holds"
+	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
 var restoredClocks = manifest.Clocks{Earliest: 5, Latest: 9}
@@ -86,6 +87,8 @@ func TestANodeThatMissedARestoreKnowsWhereItsClaimsCame(t *testing.T) {
 		for _, n := range w.all {
 			if known := *n.status().Restored; len(known) != 1 || known[0].From != 0 || known[0].To != 1000 || known[0].Brings != restoredClocks {
 				t.Errorf("once rank %d is back, rank %d knows of %+v", cutOff, n.rank, known)
+			} else if away := (n.rank == cutOff) != (home.rank == cutOff); (known[0].Restored() != restoredClocks) != away {
+				t.Errorf("with rank %d cut off and nothing expired, rank %d takes %v for restored", cutOff, n.rank, known[0].Restored())
 			}
 		}
 	}
@@ -107,4 +110,24 @@ func TestANodeThatReturnsPlacesNoForgottenHoldAgain(t *testing.T) {
 	w.run(30 * time.Second)
 	away.start()
 	w.within(10*time.Second, "released", func() error { return w.allHeld(false) })
+}
+
+func TestAnOldRestorePutsOffNoCutWhileDisksAreRefilled(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5, rate: 100})
+	home, refilled := w.all[0], w.all[3]
+	home.setHold("a backup", true)
+	w.fill(home, 2000)
+	home.setHold("a backup", false)
+	w.retain(100, time.Hour)
+	w.run(30 * time.Second)
+	refilled.wipe()
+	refilled.start()
+	refilled.lie(func(m wire.Message) wire.Message {
+		if s, ok := m.(*wire.Stream); ok && s.Heartbeat != nil && s.Heartbeat.Cuts != nil && s.Heartbeat.Cuts.RestoringAt != 0 {
+			t.Fatal("the refilled node tells the lab that a restore runs")
+		}
+		return m
+	})
+	w.run(10 * time.Second)
 }

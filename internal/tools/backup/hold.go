@@ -106,7 +106,7 @@ func (h *hold) release(ctx context.Context) (held bool, err error) {
 	}
 	for _, name := range h.names {
 		reply, err := h.node.ReleaseReads(ctx, name)
-		if !h.placed && (client.TypeOf(err) == client.ProblemNotOperator || client.StatusCode(err) == http.StatusNotFound) {
+		if !h.placed && (client.TypeOf(err) == client.ProblemNotOperator && h.answersReads(ctx) || client.StatusCode(err) == http.StatusNotFound) {
 			return false, nil
 		} else if err != nil {
 			return h.placed, err
@@ -114,4 +114,10 @@ func (h *hold) release(ctx context.Context) (held bool, err error) {
 		held = reply.Held
 	}
 	return held, nil
+}
+
+// answersReads reports whether the node does, and so has no earlier try's hold to end.
+func (h *hold) answersReads(ctx context.Context) bool {
+	_, err := h.node.With(client.RetryFor(0)).Findings(ctx, client.FindingQuery{Subject: h.names[0]})
+	return err == nil
 }
