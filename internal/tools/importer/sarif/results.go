@@ -19,6 +19,8 @@ type Options struct {
 	Sites      []string // the hosts whose paths are published, spelt by SiteName
 	NoMessages bool     // a result's body is its rule's id
 	Suppressed bool     // take suppressed results too
+
+	unmasked bool // leave logical names as stored findings may have them
 }
 
 // A Result is one result of a report. With Skip or Err set, only Where counts.
@@ -55,6 +57,9 @@ func (r *Report) Results(options Options) (results []Result, warnings []string, 
 		respelt = respelt || strings.ContainsAny(text, `@\`) && formerRunText(text) != spelt
 		return spelt
 	})
+	if err == nil && slices.ContainsFunc(results, func(r Result) bool { return strings.Contains(r.Subject, masked) }) {
+		r.noteUnmasked(results, options)
+	}
 	if !respelt || err != nil {
 		return results, warnings, err
 	}
@@ -65,6 +70,17 @@ func (r *Report) Results(options Options) (results []Result, warnings []string, 
 		}
 	}
 	return results, warnings, nil
+}
+
+// noteUnmasked gives each result the FormerSubject that it has with no mask in its name.
+func (r *Report) noteUnmasked(results []Result, options Options) {
+	options.unmasked = true
+	former, _, _ := r.results(options, runText) // a report that was refused has no former subject
+	for i, result := range former {
+		if subject := cmp.Or(result.FormerSubject, result.Subject); subject != results[i].Subject {
+			results[i].FormerSubject = subject
+		}
+	}
 }
 
 func (r *Report) results(options Options, inRun runSpeller) (results []Result, warnings []string, err error) {
@@ -210,7 +226,12 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 	}
 	aboutSecret := r.findsSecrets(rule) || namesSecret(message)
 	for i := range spots {
-		spots[i].logical = r.files.rules.sites.logical(spots[i].logical, aboutSecret)
+		spots[i].logical = r.files.rules.sites.logical(spots[i].logical, func(name string) string {
+			if r.options.unmasked {
+				return name
+			}
+			return publicName(name, aboutSecret)
+		})
 	}
 	*id, first = identify(r.tool, rule.id, res, spots, target, request)
 	for _, s := range spots {

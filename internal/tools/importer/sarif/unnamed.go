@@ -62,7 +62,7 @@ var (
 	// parameterType is a colon and a type, where it stands in a list of parameters.
 	parameterType = pattern.Lazy(`: ?[&*\[]*[A-Za-z_]+(?:8|16|32|64|128|256)?[ ,)\[\]<.?:|]`)
 	// chosenByHand marks a secret that a person may have chosen, which could be guessed from its hash.
-	chosenByHand = pattern.Lazy(`(?i)pass|pwd|credential`)
+	chosenByHand = pattern.Lazy(`(?i:passw|passphrase|passcode|pwd|credential|pass(?:key|secret|token))|(?:\b|_)(?:pass|PASS)(?:[^a-z]|$)|Pass(?:[^a-z]|$)|(?i:pass)["']? ?[=: ]`)
 )
 
 // withoutPlainSigns blanks the signs of a name that label no value, and keeps its length.

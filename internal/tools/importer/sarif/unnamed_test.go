@@ -82,6 +82,7 @@ func TestAPlainNameWithASecretsWordKeepsItsSubject(t *testing.T) {
 func TestAValueThatMayBeNoSecretIsHiddenAndStillPartsBugs(t *testing.T) {
 	for form, parts := range map[string]bool{
 		"Secret:%s": true, `get(key="%s")`: true, "row[key=%s]": true, `f(key: str, token: "%s")`: true,
+		"passport/secret:%s": true, "bypass_cache(key=%s)": true, "ENV DB_PASS %s": false, "f(dbpass=x, key=%s)": false,
 		"ENV DB_PASSWORD=%s": false, "RUN mysql -p%s": false, `f(key: str,password="%s")`: false, "f(password: %s2)": false,
 	} {
 		a := resultWith(t, "R", "m", fmt.Sprintf(form, "plum"), Options{}).Subject
@@ -89,5 +90,12 @@ func TestAValueThatMayBeNoSecretIsHiddenAndStillPartsBugs(t *testing.T) {
 		if strings.Contains(a, "plum") || (a != b) != parts {
 			t.Errorf("the subjects are %q and %q", a, b)
 		}
+	}
+}
+
+func TestAMaskedNameKeepsTheSubjectThatALabMayHoldItUnder(t *testing.T) {
+	const name = "sort(items, key=len)"
+	if got := resultWith(t, "R", "m", name, Options{}); got.FormerSubject != "p t R "+name || got.Subject == got.FormerSubject {
+		t.Errorf("the subject is %q, and was %q", got.Subject, got.FormerSubject)
 	}
 }

@@ -171,11 +171,11 @@ func (s sites) place(path string) string {
 // inName matches the signs of an address in the name of a function or an element.
 var inName = pattern.Lazy(`/\\*/|[?&;#][\w.\[\]%$:-]+=|[^:]:[^:].*@`)
 
-// logical is what is published of a logical location's name.
-func (s sites) logical(name string, aboutSecret bool) string {
+// logical is what is published of a logical location's name. plain gives that of one with no address.
+func (s sites) logical(name string, plain func(string) string) string {
 	switch {
 	case !strings.ContainsAny(name, "/=@") || !inName().MatchString(name):
-		return publicName(name, aboutSecret)
+		return plain(name)
 	case remote(name):
 		return s.place(normalRemote(name))
 	}
