@@ -7,6 +7,8 @@ type Dates struct {
 	Peak   uint64  `cbor:"1,keyasint,omitempty"`
 	Policy uint64  `cbor:"2,keyasint,omitempty"`
 	Spells []Spell `cbor:"3,keyasint,omitempty"`
+	// Checked is the lab's time at a peer that has no doubt of it. It is only told, never saved.
+	Checked uint64 `cbor:"-"`
 }
 
 // Spell says that a Node gave dates from From to To, by a clock that made no step meanwhile.

@@ -28,9 +28,11 @@ type Dates struct {
 
 	mu     sync.Mutex
 	spells []spell
-	// lab is the lead of the lab's time. checked is set once this process has had that from a majority.
+	// lab is the lead of the lab's time. checked is set once no node can have lived to a much later one. A majority does not show that,
+	// since a whole site can boot slow. It takes all nodes, a peer that is checked, or a majority since metAt for AtLeast.
 	lab     int64
 	checked bool
+	metAt   int64
 	// peak and peakPolicy are as in manifest.Dates.
 	peak, peakPolicy uint64
 	// saved is what was last written. A write last began at triedAt.
@@ -48,7 +50,7 @@ type spell struct {
 
 // NewDates takes up what an earlier process has written. Steady is a monotonic clock.
 func NewDates(saved manifest.Dates, steady func() time.Duration, policy func() identity.Policy, write func(manifest.Dates) error) *Dates {
-	d := &Dates{steady: steady, policy: policy, write: write, peak: saved.Peak, peakPolicy: saved.Policy, saved: saved, triedAt: steady()}
+	d := &Dates{steady: steady, policy: policy, write: write, peak: saved.Peak, peakPolicy: saved.Policy, saved: saved, triedAt: steady() - time.Second, metAt: steady().Microseconds()}
 	for _, s := range saved.Spells {
 		d.spells = append(d.spells, spell{Spell: s, lead: d.moment().leadOf(s.Clock)})
 	}
@@ -135,8 +137,8 @@ func (d *Dates) record() (r manifest.Dates) {
 	return r
 }
 
-// Live takes the lab's time and this node's lived time, and reports whether Save is due.
-func (d *Dates) Live(f *Facts, l manifest.Lived) (due bool) {
+// Live takes the lab's time and this node's lived time, and reports whether Save is due. Whole says whether all nodes are in touch.
+func (d *Dates) Live(f *Facts, l manifest.Lived, whole func() bool) (due bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	m := d.moment()
@@ -145,7 +147,12 @@ func (d *Dates) Live(f *Facts, l manifest.Lived) (due bool) {
 			d.peak = 0
 		}
 	}
-	d.lab, d.checked, d.peak = m.leadOf(f.Clock), d.checked || f.Ready && !f.Minority, max(d.peak, uint64(max(0, l.Sure)))
+	if !f.Ready || f.Minority {
+		d.metAt = m.now
+	} else if !d.checked {
+		d.checked = !d.policy().Expires() || m.now-d.metAt >= m.atLeast || whole()
+	}
+	d.lab, d.peak = m.leadOf(f.Clock), max(d.peak, uint64(max(0, l.Sure)))
 	d.spells = slices.DeleteFunc(d.spells, func(s spell) bool {
 		_, left := m.young(s)
 		return !left || !s.own && !d.matters(m, s)
@@ -172,6 +179,9 @@ func (d *Dates) Tell() manifest.Dates {
 	defer d.mu.Unlock()
 	r := d.record()
 	r.Spells = r.Spells[max(0, len(r.Spells)-mostSpells):]
+	if d.checked {
+		r.Checked = uint64(d.lab + d.moment().now)
+	}
 	return r
 }
 
@@ -183,6 +193,7 @@ func (d *Dates) Hear(peer manifest.Dates) {
 		d.peak = max(d.peak, peer.Peak)
 	}
 	m := d.moment()
+	d.checked = d.checked || peer.Checked != 0 && m.leadOf(peer.Checked) <= d.lab+m.slack
 	for _, told := range peer.Spells[:min(len(peer.Spells), mostSpells)] {
 		heard := spell{Spell: told, lead: m.leadOf(told.Clock)}
 		if i := slices.IndexFunc(d.spells, func(s spell) bool { return sameSpell(s.Spell, told) }); i >= 0 {

@@ -18,11 +18,13 @@ type datingLab struct {
 
 type datingNode struct {
 	*Dates
-	lab    *datingLab
-	slow   time.Duration
-	alone  bool
-	disk   manifest.Dates
-	writes int
+	lab   *datingLab
+	slow  time.Duration
+	alone bool
+	// partial says that some node is absent.
+	partial bool
+	disk    manifest.Dates
+	writes  int
 }
 
 func newDatingLab(t *testing.T) (l *datingLab, a, b *datingNode) {
@@ -51,7 +53,7 @@ func (n *datingNode) date() uint64 {
 func (n *datingNode) run(d time.Duration) {
 	n.lab.now += d
 	clock := n.clock().UnixMicro()
-	if n.Live(&Facts{Clock: uint64(clock), Ready: true, Minority: n.alone, Policies: []identity.Policy{n.lab.policy}}, manifest.Lived{Sure: clock}) {
+	if n.Live(&Facts{Clock: uint64(clock), Ready: true, Minority: n.alone, Policies: []identity.Policy{n.lab.policy}}, manifest.Lived{Sure: clock}, func() bool { return !n.partial }) {
 		n.Save()
 	}
 }
@@ -166,5 +168,33 @@ func TestASlowClockLeavesWordOfHowFarTheLabHadDropped(t *testing.T) {
 	l.do(cut, Mark, Drop, Settle, Retreat)
 	if l.restart(); l.Horizon() != 0 || l.Abandoned() != cut.Horizon {
 		t.Errorf("the horizon is %d, and it remembers %d of %d", l.Horizon(), l.Abandoned(), cut.Horizon)
+	}
+}
+
+func TestAMajorityThatHasJustStartedVouchesForNoClock(t *testing.T) {
+	_, a, _ := newDatingLab(t)
+	a.slow, a.partial = 48*time.Hour, true
+	a.run(time.Minute)
+	date := a.date()
+	a.run(time.Minute)
+	a.slow = 0
+	a.restart()
+	a.run(time.Second)
+	a.wantSpared("after a restart with the right time", date, true)
+}
+
+func TestAPeerThatKeptRunningVouchesForARightClock(t *testing.T) {
+	for _, slow := range []time.Duration{0, 48 * time.Hour} {
+		l, a, peer := newDatingLab(t)
+		peer.run(0)
+		a.slow, a.alone = slow, true
+		date := a.date()
+		a.run(0)
+		a.Hear(peer.Tell())
+		a.run(time.Second)
+		l.now += 2 * time.Hour
+		a.restart()
+		a.run(0)
+		a.wantSpared("after a long time down", date, slow > 0)
 	}
 }

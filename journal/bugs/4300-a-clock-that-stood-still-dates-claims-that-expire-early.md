@@ -4,6 +4,6 @@ Found by a model that read the fix of 3268. A machine that was down for days boo
 
 **Cause.** Nothing on that node is later than its clock, so it cannot tell this from a quick restart.
 
-**Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). A node that has yet to meet a majority records the dates that it gives.
+**Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). A node whose time nobody has vouched for records the dates that it gives.
 
 **Test.** `TestAClaimAgesByTheClockThatDatedIt` and `TestACutSparesWhatASlowClockHasJustDated`.

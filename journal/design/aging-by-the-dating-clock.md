@@ -20,7 +20,7 @@ And two nodes can differ on whether a step has stood. In each case a 201 expired
 A *spell* says which dates one node gave by a clock that made no step, and what that clock would read now. A cut spares that node's claims of those dates while they are young by it.
 We first looked for a proof that a clock had been slow. None is needed: the spell of a right clock covers nothing before the horizon.
 
-- A spell is saved and told only if its clock is behind the lab's, the process has yet to meet a majority, or some node has lived to a later time than the lab's. A sound lab tells none.
+- A spell is saved and told only if its clock is behind the lab's, nothing has yet vouched for the process's time (4651, 4652), or some node has lived to a later time than the lab's. A sound lab tells none.
 - Of two readings of a spell's clock the later wins, so neither a restart nor a returning node prolongs it.
 - Spared claims count as not judged. They fill no total, and a further round takes them.
 
@@ -28,7 +28,7 @@ The three cases hold, and so do 3720 to 3729.
 
 ## Cost
 
-- A publish that comes before its node has met a majority waits for a write of the manifest: the first, one with an earlier `default_at`, and then one in each 1% of `--at-least`.
+- A publish that comes before its node's time is vouched for waits for a write of the manifest: the first, one with an earlier `default_at`, and then one in each 1% of `--at-least`.
 - Heartbeats carry up to 64 spells, of about 40 bytes each. Past that only a spell's own node spares it. A node of an earlier release spares none, and fetches the claims back.
 - While a spell spares anything, no cut is made only for the sake of other claims that were not judged.
 - A node that loses its disk within a heartbeat of its spell's first claim has told nobody.
