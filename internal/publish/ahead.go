@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
 )
 
@@ -53,15 +54,18 @@ func (s *sealer) followResolves(p *Outcome, r *Draft) error {
 // move is the date that an item of a batch had, and the one that it was given.
 type move struct{ from, to uint64 }
 
-// mostMoved is how long after a resolve's date another still looks for observations that were moved past it.
+// mostMoved is how long after a resolve's date a request still looks for observations that were moved past it.
 const mostMoved = 4 * second
 
 // resolvesAhead is Queries.ResolvesAhead for a signed draft whose date may move.
 func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, error) {
 	finding, from := p.finding, r.At
 	switch {
-	case r.Dated || r.older || r.Kind != claim.Observe && r.Kind != claim.Resolve:
+	case r.Dated || r.older || r.Kind != claim.Observe && r.Kind != claim.Resolve,
+		s.Registry.View().Level() < identity.CountingLevel: // an earlier release would date a copy before its original
 		return nil, 0, nil
+	case r.Run != "":
+		from -= min(from, mostMoved)
 	case r.Kind == claim.Resolve && r.Finding != nil:
 		finding, from = *r.Finding, from-min(from, mostMoved)
 	case r.Kind == claim.Resolve:
@@ -71,7 +75,7 @@ func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, err
 		}
 		finding, from = parent.Finding, from-min(from, mostMoved)
 	}
-	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64})
+	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64, Run: r.Run, Report: r.Report})
 }
 
 // earlierMove returns the date to which an earlier attempt was moved, or 0.
@@ -108,18 +112,18 @@ func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (ui
 	}
 	bound := resolvedAt
 	switch {
-	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }):
-		return 0, nil
-	case r.BuiltAt != 0: // which it goes by
-		return 0, nil
+	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }),
+		r.BuiltAt != 0: // which it goes by
+		bound, resolvedAt = 0, 0
 	case r.Kind == claim.Resolve:
 		bound = lastMoved(ahead, resolvedAt, heard)
-	case r.Run != "": // a copy must follow its original, and all of one import must keep one date
+	case r.Run != "": // all of one import must keep one date
 		bound = max(bound, lastMoved(ahead, resolvedAt, heard))
 	}
-	if last := s.moved[resolvedAt]; last.from < r.At {
+	if last := s.moved[resolvedAt]; resolvedAt != 0 && last.from < r.At {
 		bound = max(bound, last.to)
 	}
+	bound = max(bound, originalOf(ahead, heard))
 	if bound < r.At {
 		return 0, nil
 	}
@@ -141,4 +145,14 @@ func lastMoved(ahead []query.Dated, resolvedAt uint64, heard func(query.Dated) b
 		}
 	}
 	return last
+}
+
+// originalOf returns the date of the first heard claim with a request's run, or 0. That may have been moved, and a copy must follow it.
+func originalOf(ahead []query.Dated, heard func(query.Dated) bool) (first uint64) {
+	for _, c := range ahead {
+		if c.HasRun && heard(c) && (first == 0 || c.At < first) {
+			first = c.At
+		}
+	}
+	return first
 }

@@ -31,7 +31,7 @@ func withDatingNode(t *testing.T, test func(*datingNode)) {
 		close(peer.room)
 		n.Publisher, n.ann = publisherIn(t, lab, peer)
 		n.bob, n.authority = lab.AddAgent("b", "n"), lab.Authority
-		level, err := lab.Authority.RaiseLevel(Version6Level)
+		level, err := lab.Authority.RaiseLevel(identity.CountingLevel)
 		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
 			t.Fatal(err, addErr)
 		}
@@ -193,5 +193,19 @@ func TestImportsThatRacePastAResolveCountOnce(t *testing.T) {
 		n.say(n.bob, asOf(bob, logOf("2")), asOf(bob, logOf("1")))
 		n.say(n.ann, asOf(ann, logOf("2")))
 		n.want("after both", 1, 1)
+	})
+}
+
+func TestACopyFollowsAnOriginalThatWasMoved(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		mistake := n.say(n.bob, in(5*time.Minute, resolveOf(n.say(n.ann, in(0, sighting)))))
+		n.say(n.ann, in(0, logOf("1")), in(0, logOf("2")))
+		built := logOf("1")
+		built.BuiltAt = in(0, built).At
+		n.say(n.bob, in(0, built))
+		n.want("after a copy with a time of its build", 1, 1)
+		n.say(n.bob, in(0, retractionOf(mistake)))
+		n.say(n.bob, in(0, logOf("2")))
+		n.want("after a copy once the resolve is retracted", 1, 1)
 	})
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -14,8 +15,8 @@ import (
 type Dated struct {
 	Origin      string
 	At, OwnTime uint64
-	// Observes and Resolves give its kind.
-	Observes, Resolves bool
+	// Observes and Resolves give its kind. HasRun says that it has the run or report which was asked about.
+	Observes, Resolves, HasRun bool
 
 	seq uint64
 }
@@ -24,7 +25,8 @@ type Dated struct {
 type DatedQuery struct {
 	From, To uint64
 	// Origin, if set, is whose they must be.
-	Origin string
+	Origin, Run string
+	Report      claim.Digest
 }
 
 // resolveTimes has the latest date of any resolve among the first so many claims of a step cache.
@@ -45,6 +47,8 @@ func (d *StepCache) latestResolve() uint64 {
 
 func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated, err error) {
 	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
+		runs := []uint32{d.runs.numbers[claim.DigestOf(query.Run)], d.runs.numbers[query.Report]}
+		asked := func(run uint32) bool { return run != 0 && slices.Contains(runs, run) }
 		for i := range n {
 			c := &d.Claims[i]
 			if c.At < query.From || c.At > query.To {
@@ -55,7 +59,7 @@ func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated
 				if own > c.At && c.States() && !c.Observes() {
 					own = v.ownTime(&err)(c)
 				}
-				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, c.Seq})
+				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, asked(c.Run) || asked(c.Report), c.Seq})
 			}
 		}
 		return err

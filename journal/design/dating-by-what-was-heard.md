@@ -12,7 +12,7 @@ The open count orders a resolve and an observation by their dates. A resolve fro
 | --- | --- |
 | Sign a mark that only the open count reads | Built as a draft. It needed a new version of blocks, and took 30,000 observations of one resolved finding from 25,900 a second to 8,300. It followed retracted resolves (3753), and took a first fill as heard at any time (3755). |
 | Name the heard resolves in the observation, and count by that | Exact, and moves no date. It changes every place that works out lateness, and both checkers. Not built. |
-| Move the date | Chosen. No block and no rule of the count changes, so a mixed lab agrees. |
+| Move the date | Chosen. No block and no rule of the count changes. It starts at feature level 4 (4670). |
 
 An observation with no `at` or `built_at` is dated just after its group's latest live resolve, if [the record of arrivals](arrivals.md) is sure that the node had that by the request's time.
 A resolve passes only observations that were moved so, past a live resolve. So a wrong date never spreads beyond a bug that has one already.
