@@ -104,18 +104,20 @@ func TestATotalLeavesTheLatestFixedBugsTheirResolves(t *testing.T) {
 	for _, subject := range numbered("fixed", 15) {
 		resolves = append(resolves, w.resolve(1, w.observe(0, subject)))
 	}
+	reopened := w.resolve(1, w.observe(0, "regression"))
+	w.observe(2, "regression")
 	deep := w.observe(0, "deep")
 	for _, subject := range numbered("derived", 20) {
 		deep = w.derive(0, subject, deep)
 	}
 	w.resolve(1, deep)
 	sweep := w.sweepPast()
-	sweep.Policy.Total, sweep.Away = 32*18, 1
+	sweep.Policy.Total, sweep.Away = 32*20, 1
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the latest", true, resolves[6:]...)
 	w.holds(s, "the rest", false, resolves[:6]...)
-	w.holds(s, "a bug with too many ancestors", false, deep)
+	w.holds(s, "a bug with too many ancestors, and a regression", false, deep, reopened)
 	sweep.Away = 0
 	collect(t, s, sweep)
 	w.holds(s, "any, once no node is away", false, resolves...)
@@ -190,4 +192,19 @@ func TestEveryReportOfARunStaysWithItsFinding(t *testing.T) {
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the reports", true, reports...)
+}
+
+func TestAnOriginThatCopiesKeepsItsFirstEvidenceOfItsOwn(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	w.giving(0, "a")
+	w.giving(1, "a")
+	first, second := w.giving(1, "b"), w.giving(1, "c")
+	w.giving(1, "a")
+	sweep := sweepTo(w.now(), 4)
+	w.giving(0)
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the first", true, first)
+	w.holds(s, "the second", false, second)
 }

@@ -46,13 +46,29 @@ func (m *Marking) keepResolved(ctx context.Context, claims Claims, all []farReso
 			for _, seq := range more {
 				counted.Add(seq)
 			}
-			err = m.Keep(claims, resolves[0])
+			err = m.keepIfClosed(claims, &all[i])
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return m.finishWork(ctx, claims)
+}
+
+// keepIfClosed passes over a regression, which would read as resolved if its resolve stayed and its later witnesses went.
+func (m *Marking) keepIfClosed(claims Claims, resolve *farResolve) error {
+	open := false
+	judge := func(r *counting.Evaluation, facts counting.Facts) { open = open || len(r.SeenSince(facts.Order)) > 0 }
+	members, _, err := claims.Joined(resolve.finding)
+	if err == nil && members != nil {
+		err = claims.EvaluateJoined(members, judge)
+	} else if err == nil {
+		err = claims.Evaluate(resolve.finding, judge)
+	}
+	if err != nil || open {
+		return err
+	}
+	return m.Keep(claims, resolve.Seq)
 }
 
 // withAncestors returns some claims and their ancestors, but for those in a set. It stops once it has over so many.
