@@ -13,6 +13,7 @@ import (
 // Counts order a resolve and an observation by their dates. So a resolve from a fast clock would hide what is seen after it, and so
 // would any resolve from an observer whose clock is slow. But a node knows what it had heard by the time of a request. It dates an
 // observation just after such a resolve, and a further resolve just after such observations. A time that the agent chose never moves.
+// Nor does an observation with a built_at, which it goes by, or with a run, whose date also says which claim is the copy.
 
 // A date moves by whole seconds, as in a correction. So requests keep different dates, and a retry knows its earlier attempt's.
 const second = uint64(time.Second / time.Microsecond)
@@ -54,18 +55,17 @@ func (s *sealer) followResolves(p *Outcome, r *Draft) error {
 // move is the date that an item of a batch had, and the one that it was given.
 type move struct{ from, to uint64 }
 
-// mostMoved is how long after a resolve's date a request still looks for observations that were moved past it.
-const mostMoved = 4 * second
+// mostMoved is how far past a resolve an observation is taken to have been moved: a stride, and one more for a batch's order.
+const mostMoved = 2 * (second + 1)
 
 // resolvesAhead is Queries.ResolvesAhead for a signed draft whose date may move.
 func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, error) {
 	finding, from := p.finding, r.At
 	switch {
 	case r.Dated || r.older || r.Kind != claim.Observe && r.Kind != claim.Resolve,
-		s.Registry.View().Level() < identity.CountingLevel: // an earlier release would date a copy before its original
+		r.Run != "", r.BuiltAt != 0,
+		s.Registry.View().Level() < identity.CountingLevel: // a node that went back a release would not know the retry
 		return nil, 0, nil
-	case r.Run != "":
-		from -= min(from, mostMoved)
 	case r.Kind == claim.Resolve && r.Finding != nil:
 		finding, from = *r.Finding, from-min(from, mostMoved)
 	case r.Kind == claim.Resolve:
@@ -75,7 +75,7 @@ func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, err
 		}
 		finding, from = parent.Finding, from-min(from, mostMoved)
 	}
-	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64, Run: r.Run, Report: r.Report})
+	return s.Queries.ResolvesAhead(finding, query.DatedQuery{From: from, To: math.MaxUint64}, r.At+strideOf(r.At))
 }
 
 // earlierMove returns the date to which an earlier attempt was moved, or 0.
@@ -112,47 +112,21 @@ func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (ui
 	}
 	bound := resolvedAt
 	switch {
-	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }),
-		r.BuiltAt != 0: // which it goes by
-		bound, resolvedAt = 0, 0
+	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }):
+		return 0, nil
 	case r.Kind == claim.Resolve:
-		bound = lastMoved(ahead, resolvedAt, heard)
-	case r.Run != "": // all of one import must keep one date
-		bound = max(bound, lastMoved(ahead, resolvedAt, heard))
+		bound = 0
+		for _, c := range ahead {
+			if c.Observes && c.At > resolvedAt && c.At <= resolvedAt+mostMoved && heard(c) {
+				bound = max(bound, c.At)
+			}
+		}
 	}
-	if last := s.moved[resolvedAt]; resolvedAt != 0 && last.from < r.At {
+	if last := s.moved[resolvedAt]; last.from < r.At {
 		bound = max(bound, last.to)
 	}
-	bound = max(bound, originalOf(ahead, heard))
 	if bound < r.At {
 		return 0, nil
 	}
 	return strideAfter(r.At, bound), nil
-}
-
-// lastMoved returns the date of the last heard observation that was moved past a resolve, or 0. Each is within a stride of the one before.
-func lastMoved(ahead []query.Dated, resolvedAt uint64, heard func(query.Dated) bool) (last uint64) {
-	var dates []uint64
-	for _, c := range ahead {
-		if c.Observes && c.At > resolvedAt && heard(c) {
-			dates = append(dates, c.At)
-		}
-	}
-	slices.Sort(dates)
-	for _, at := range dates {
-		if at <= max(last, resolvedAt)+strideOf(0) {
-			last = at
-		}
-	}
-	return last
-}
-
-// originalOf returns the date of the first heard claim with a request's run, or 0. That may have been moved, and a copy must follow it.
-func originalOf(ahead []query.Dated, heard func(query.Dated) bool) (first uint64) {
-	for _, c := range ahead {
-		if c.HasRun && heard(c) && (first == 0 || c.At < first) {
-			first = c.At
-		}
-	}
-	return first
 }

@@ -15,9 +15,8 @@ import (
 // datingNode is a publisher with two agents, on a simulated clock.
 type datingNode struct {
 	*Publisher
-	t         *testing.T
-	ann, bob  *identity.AgentKey
-	authority *identity.Authority
+	t        *testing.T
+	ann, bob *identity.AgentKey
 }
 
 type caughtUp struct{}
@@ -30,7 +29,7 @@ func withDatingNode(t *testing.T, test func(*datingNode)) {
 		lab, peer, n := identitytest.NewLab(t), fullPeer{make(chan struct{})}, &datingNode{t: t}
 		close(peer.room)
 		n.Publisher, n.ann = publisherIn(t, lab, peer)
-		n.bob, n.authority = lab.AddAgent("b", "n"), lab.Authority
+		n.bob = lab.AddCurator("b", "n")
 		level, err := lab.Authority.RaiseLevel(identity.CountingLevel)
 		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
 			t.Fatal(err, addErr)
@@ -113,23 +112,16 @@ func TestARetractedResolveMovesNothingNew(t *testing.T) {
 	})
 }
 
-func TestMovedSightingsKeepTheirOrder(t *testing.T) {
+func TestMovedSightingsKeepDifferentDates(t *testing.T) {
 	withDatingNode(t, func(n *datingNode) {
 		first := n.say(n.ann, in(0, logOf("old")))
 		n.say(n.bob, in(5*time.Minute, resolveOf(first)))
-		n.say(n.bob, in(0, logOf("old")))
-		n.want("after a copy of an old log", 1, 0)
-		for _, run := range []string{"1", "2", "3", "4"} {
-			n.say(n.ann, in(0, logOf(run)))
-			n.say(n.bob, in(0, logOf(run)))
-		}
-		n.want("after copies of new ones", 1, 1)
 		for range 2 {
 			time.Sleep(time.Second)
 			seen := n.say(n.bob, asOf(time.Now().Truncate(time.Second), sighting))
-			n.want("after a sighting by a clock of whole seconds", 2, 2)
+			n.want("after a sighting by a clock of whole seconds", 2, 1)
 			n.say(n.bob, in(0, retractionOf(seen)))
-			n.want("after its retraction", 1, 1)
+			n.want("after its retraction", 1, 0)
 		}
 	})
 }
@@ -165,47 +157,25 @@ func TestARetryWithTheRepliesAtFindsWhatFollowedAPendingRetraction(t *testing.T)
 	})
 }
 
-func TestNoDateEscapesAVoidOfThePresent(t *testing.T) {
+func TestNoRunIsMovedPastAResolve(t *testing.T) {
 	withDatingNode(t, func(n *datingNode) {
-		backdated := func(by time.Duration) Draft { return Draft{Claim: in(-by, sighting).Claim, Dated: true} }
-		before, during := backdated(2*time.Hour), backdated(time.Hour)
-		n.say(n.ann, before)
-		void, err := n.authority.Void("a", in(0, sighting).At, in(10*time.Second, sighting).At)
-		if _, addErr := n.Registry.Add(void); errors.Join(err, addErr) != nil {
-			n.t.Fatal(err, addErr)
+		n.say(n.bob, in(5*time.Minute, resolveOf(n.say(n.ann, in(0, sighting)))))
+		if log := in(0, logOf("1")); n.say(n.ann, log).Clock() != log.At {
+			n.t.Error("it was, so a copy could come before it")
 		}
-		if got := send(n.t, n.Publisher, n.ann, during)[0]; !errors.Is(got.Err, ErrVoided) {
-			n.t.Errorf("a backdated claim gave %v", got.Err)
-		}
-		n.say(n.ann, before, in(0, sighting))
-		n.say(n.bob, during)
-		time.Sleep(10 * time.Second)
-		n.say(n.ann, during)
 	})
 }
 
-func TestImportsThatRacePastAResolveCountOnce(t *testing.T) {
+func TestAMovedSightingIsFoundOnceItsGroupHasParted(t *testing.T) {
 	withDatingNode(t, func(n *datingNode) {
-		first := n.say(n.ann, in(0, sighting))
-		n.say(n.ann, in(0, retractionOf(first)), in(5*time.Minute, resolveOf(first)))
-		ann, bob := time.Now().Add(-time.Millisecond), time.Now()
-		n.say(n.ann, asOf(ann, logOf("1")))
-		n.say(n.bob, asOf(bob, logOf("2")), asOf(bob, logOf("1")))
-		n.say(n.ann, asOf(ann, logOf("2")))
-		n.want("after both", 1, 1)
-	})
-}
-
-func TestACopyFollowsAnOriginalThatWasMoved(t *testing.T) {
-	withDatingNode(t, func(n *datingNode) {
-		mistake := n.say(n.bob, in(5*time.Minute, resolveOf(n.say(n.ann, in(0, sighting)))))
-		n.say(n.ann, in(0, logOf("1")), in(0, logOf("2")))
-		built := logOf("1")
-		built.BuiltAt = in(0, built).At
-		n.say(n.bob, in(0, built))
-		n.want("after a copy with a time of its build", 1, 1)
-		n.say(n.bob, in(0, retractionOf(mistake)))
-		n.say(n.bob, in(0, logOf("2")))
-		n.want("after a copy once the resolve is retracted", 1, 1)
+		link := n.say(n.bob, in(0, claim.Claim{Kind: claim.Observe, Subject: "s", SameAs: "other"}))
+		other := n.say(n.bob, in(0, claim.Claim{Kind: claim.Observe, Subject: "other", Verdict: "v"}))
+		n.say(n.bob, in(0, sighting), in(5*time.Minute, resolveOf(other)))
+		request := in(0, sighting)
+		moved := n.say(n.ann, request)
+		n.say(n.bob, in(0, retractionOf(link)))
+		if again := n.say(n.ann, request); again != moved || moved.Clock() == request.At {
+			n.t.Errorf("it gave %v, and then %v", moved, again)
+		}
 	})
 }

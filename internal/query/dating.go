@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -15,8 +14,8 @@ import (
 type Dated struct {
 	Origin      string
 	At, OwnTime uint64
-	// Observes and Resolves give its kind. HasRun says that it has the run or report which was asked about.
-	Observes, Resolves, HasRun bool
+	// Observes and Resolves give its kind.
+	Observes, Resolves bool
 
 	seq uint64
 }
@@ -25,8 +24,7 @@ type Dated struct {
 type DatedQuery struct {
 	From, To uint64
 	// Origin, if set, is whose they must be.
-	Origin, Run string
-	Report      claim.Digest
+	Origin string
 }
 
 // resolveTimes has the latest date of any resolve among the first so many claims of a step cache.
@@ -47,8 +45,6 @@ func (d *StepCache) latestResolve() uint64 {
 
 func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated, err error) {
 	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
-		runs := []uint32{d.runs.numbers[claim.DigestOf(query.Run)], d.runs.numbers[query.Report]}
-		asked := func(run uint32) bool { return run != 0 && slices.Contains(runs, run) }
 		for i := range n {
 			c := &d.Claims[i]
 			if c.At < query.From || c.At > query.To {
@@ -59,7 +55,7 @@ func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated
 				if own > c.At && c.States() && !c.Observes() {
 					own = v.ownTime(&err)(c)
 				}
-				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, asked(c.Run) || asked(c.Report), c.Seq})
+				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, c.Seq})
 			}
 		}
 		return err
@@ -82,9 +78,10 @@ func (q *Queries) StatementsDated(id claim.FindingID, query DatedQuery) ([]Dated
 	})
 }
 
-// ResolvesAhead returns nothing unless a finding, or one that is joined with it, has a resolve that is dated at the query's From or later.
+// ResolvesAhead returns nothing unless a finding, or one that is joined with it, has a resolve that is dated at the query's From or later,
+// or may have an observation from movedTo on.
 // It then returns the claims of them all that the query matches, and the date of their latest resolve that is not withdrawn, or 0.
-func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery) (found []Dated, resolvedAt uint64, err error) {
+func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo uint64) (found []Dated, resolvedAt uint64, err error) {
 	err = q.Read(context.Background(), func(v *View) error {
 		if !v.Tally.AnyRetracted() {
 			return nil
@@ -94,13 +91,14 @@ func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery) (found []D
 			return err
 		}
 		stages, latest, err := v.groupResolved(finding)
-		if err != nil || latest < max(1, query.From) {
-			return err
-		}
-		for i := range stages {
-			if found, err = v.appendDated(found, &stages[i], query); err != nil {
-				return err
+		ahead := latest >= max(1, query.From)
+		for i := 0; i < len(stages) && err == nil; i++ {
+			if s := &stages[i]; ahead || s.Number == finding && s.Last.At >= movedTo {
+				found, err = v.appendDated(found, s, query)
 			}
+		}
+		if !ahead || err != nil {
+			return err
 		}
 		f, _, err := v.Joining().finding(finding, false)
 		resolvedAt = f.Joined().ResolvedAt

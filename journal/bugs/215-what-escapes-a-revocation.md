@@ -47,10 +47,11 @@ So a fix needs a second time, from the node that signed. Each place for it that 
 
 The fourth option was built later, with neighbouring dates joined into one void: see [the node's record of arrivals](../design/arrivals.md). The test is `void-misdated.txtar`.
 
-## A claim that is backdated after the void is signed: fixed
+## A claim that is backdated after the void is signed: still open
 
-A void that ends in the future missed these, since no command runs to sign a further one. The node now answers 503 to a new claim whose date would escape a void of the present, and names the void's end.
-To date it within the span would have changed an `at`, and so the id. The test is `TestNoDateEscapesAVoidOfThePresent`.
+A void that ends in the future misses these, since no command runs to sign a further one. We had the node answer 503 to a new claim whose date would escape a void of the present.
+Its case held, but three runs of `TestAvailability` failed: they void the next two seconds under load, and allow no refusal. So that was undone.
+To date such a claim within the span would change an `at`, and so the id. Running `void` again after the span covers it. Left to try: have the command wait for the span's end.
 
-**Still open.** A void only warns of a backdated claim that is pending, since no node notes when that came. Left to try: note that in the pool.
+A void also only warns of a backdated claim that is pending, since no node notes when that came. Left to try: note that in the pool.
 A further void also takes a later honest claim with one of its dates. A record that names ids would not, but needs a feature level and a rule of the count. Neither was built.

@@ -8,6 +8,6 @@ Found by a model that tested from outside. When three clocks of five go back a m
 
 **Cause:** the node moves a right `default_at` to the time of most hosts, and a resolve and an observation are ordered by their dates alone.
 
-**Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md). That entry has what is left: an observation with `at` or `built_at`, or from a node that has yet to hear of the resolve.
+**Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md). That entry has what is left: an observation with `at`, `built_at` or a `run`, or from a node that has yet to hear of the resolve.
 
 **Test.** `TestASightingFollowsTheResolveThatItsNodeHadHeard`.

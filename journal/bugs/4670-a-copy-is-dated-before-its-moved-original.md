@@ -2,6 +2,6 @@
 
 Found by a model that tested from outside. A log was [dated after a fast resolve](../design/dating-by-what-was-heard.md). A copy with `--built-at`, or after that resolve's retraction, or on an older node, was not, and so counted. No release had this.
 
-**Fix.** A copy follows the first heard claim of its run in all those cases, and no date moves below feature level 4. A copy whose node has not heard the original can still come first.
+**Fix.** No observation with a run is moved. We first had each copy follow its original. That passed this case, but not 4677.
 
-**Test.** `TestACopyFollowsAnOriginalThatWasMoved`.
+**Test.** `TestNoRunIsMovedPastAResolve`.

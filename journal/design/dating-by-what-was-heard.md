@@ -14,20 +14,20 @@ The open count orders a resolve and an observation by their dates. A resolve fro
 | Name the heard resolves in the observation, and count by that | Exact, and moves no date. It changes every place that works out lateness, and both checkers. Not built. |
 | Move the date | Chosen. No block and no rule of the count changes. It starts at feature level 4 (4670). |
 
-An observation with no `at` or `built_at` is dated just after its group's latest live resolve, if [the record of arrivals](arrivals.md) is sure that the node had that by the request's time.
+An observation with no `at`, `run` or `built_at` is dated just after its group's latest live resolve, if [the record of arrivals](arrivals.md) is sure that the node had that by the request's time.
 A resolve passes only observations that were moved so, past a live resolve. So a wrong date never spreads beyond a bug that has one already.
 
 ## Wrong guesses
 
 - One microsecond after the resolve would give equal requests one id, so a sighting after a retraction would be taken for a retry. A date moves by whole seconds instead, and its fraction names the request.
-- A copy first followed the claim with its own run. Two racing imports were then each first with some logs, and counted 2 (`TestImportsThatRacePastAResolveCountOnce`).
-  A run now follows all moved observations that were heard by its request's time, which is one time for a whole import.
+- We moved observations with a run too. But that date also says which claim is the copy. Following the run's original made racing imports count 2. Following every moved run made dates ratchet (4677),
+  and copies that were not moved came first (4670). So runs are not moved.
 
 ## Cost, and what is left
 
 - Such an observation's `at` is as wrong as the resolve's. If the resolve is then retracted, no other closes the bug before that date. To move that one too would hide the crashes of new builds (3753).
 - In a lab that has any resolve or retraction, each undated observation looks its finding up. It scans the finding only while a resolve is ahead. We did not time this.
-- A resolve that is ahead still hides an observation with `at` or `built_at`.
+- A resolve that is ahead still hides an observation with `at`, `built_at` or a `run`, and so every imported log. Left to try: the second option.
 - It also hides one whose node had not heard of it. Two histories give the same claims: in a split a bug is seen and then resolved; or it is resolved by a fast clock and then seen.
 
 Topic: Counting

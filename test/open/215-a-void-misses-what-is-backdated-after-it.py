@@ -20,7 +20,7 @@ async def main(scratch: Path) -> str:
             return (datetime.now(timezone.utc) + timedelta(minutes=minutes)).isoformat()
 
         if CONTROL:
-            await observe(node, "png", 1, at=at(-30))
+            _, claim = await observe(node, "png", 1, at=at(-30))
         await command(
             node,
             "void",
@@ -34,8 +34,8 @@ async def main(scratch: Path) -> str:
             lab.root / "authority.key",
         )
         if not CONTROL:
-            await observe(node, "png", 1, at=at(-30))
-        found = (await counts(node, "png")).get("exploitable", 0)
+            _, claim = await observe(node, "png", 1, at=at(-30))
+        found = (await node.get("/v1/findings/" + claim["finding"]))["count"]
         figure = f"count is {found}"
         need(found == 0, figure)
     return figure
