@@ -37,10 +37,12 @@ The record of feature level 4 takes a position among the voids and revocations. 
 | --- | --- | --- |
 | Each observation that comes out of order has every conclusion above its finding judged again | An import of 1,000 logs under 5,000 conclusions delayed a page by over 20 s (3745) | Only conclusions that its names reach. That page takes 0.4 s |
 | A watch examines the conclusions of every origin in the finding | That set grows, so a resumed watch gave other event ids | Only origins that had shared a name by then |
+| A reader that is behind loads a home of its own | A watch took 21 s over 3,000 conclusions from one finding | A home remembers how its roots fared. That takes under 1.1 s |
 | A proof has every earlier observation with a root's run | A withheld one stopped the export (3744) | They go in only if the proof differs without them, withheld ones last |
 | A version counts only the finding's own claims | A root could become a copy, and cease to be one, under one version | It adds the shared names and retractions in its roots' findings |
 
-Drafts saw a count fall with nothing sent in `TestExpiryThroughCrashes`, and false falls in `TestPlantedBugs/none-in-expiry`. Expiry has been reworked since, and neither showed with this code. They were never traced.
+Two fault tests under a policy saw a count fall "with nothing sent between", as a draft had. In both records a derivation beneath a conclusion had just been retracted, and the plain walk gives the same two counts.
+The checker still took only roots and their retractions to bear on a finding. It now takes all that soundness depends on. A draft's false falls in `TestPlantedBugs/none-in-expiry` did not show again, and were not traced.
 
 ## Cost
 
@@ -48,6 +50,7 @@ Drafts saw a count fall with nothing sent in `TestExpiryThroughCrashes`, and fal
 - Where half of all runs print alike, too low rose from 1,041 to 1,369. Such agents need `--run`.
 - The rules changed about 27% of the model's findings, so a lab keeps both sets until it is finalized, and so do the tests' oracles.
 - The index is rebuilt once. A finding with a conclusion over a run is always evaluated, and its roots' findings are read. Their cache takes about 64 MB. Ingest was not timed.
+- A watch examines every conclusion of the origins that share runs, for each repeat of a run that comes late. With 300 of those under 3,000 conclusions, catching up took 8 s.
 - A proof may hold other agents' observations. One that needs the level's record is refused by earlier releases.
 - A total keeps each kept run's first claim, and each kept root's original.
 

@@ -42,8 +42,8 @@ func (v view) epochOf(f *finding) (e epoch, settled bool) {
 	for _, c := range f.claims {
 		note(c)
 		young = young || c.sent <= v.End && !v.mayHaveExpired(c) && v.mustHold(c) && (!v.totalled || c.expires > v.End)
-		for _, root := range c.roots {
-			for _, bearing := range append(root.withdrawers(), root) {
+		for _, ground := range c.dependsOn() {
+			for _, bearing := range append(ground.withdrawers(), ground) {
 				note(bearing)
 			}
 		}
