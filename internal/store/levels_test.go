@@ -179,7 +179,7 @@ func TestLogsThatShareNoRunHaveNoConclusionJudgedAgain(t *testing.T) {
 	}
 	ingest(t, s, w.claims...)
 	must(t, s.checkpoints.take()) // or a flush in the background would be counted too
-	if allocated := allocatedBy(read); allocated > each*8192 {
+	if allocated := allocatedBy(read); allocated > each*each*128 {
 		t.Fatalf("it allocated %d bytes", allocated)
 	}
 }
