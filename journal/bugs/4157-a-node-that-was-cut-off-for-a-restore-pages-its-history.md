@@ -13,4 +13,4 @@ later.
 **Cause:** a watch leaps only over what came while its node held a hold (holds.Restored). Word of a hold is told for 30 s after its end, so a later
 node follows the claims one by one.
 
-**Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), and each pull begins with word of it, however long ago it ended. The test is `TestANodeThatMissedARestoreKnowsWhereItsClaimsCame`.
+**Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), and each pull begins with word of it, however long ago it ended. Such a node passes over only claims that had expired ([4593](4593-a-node-that-was-down-for-a-restore-misses-live-pages.md)). The test is `TestANodeThatMissedARestoreKnowsWhereItsClaimsCame`.
