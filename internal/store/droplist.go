@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"fmt"
 
+	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
 // checkDrops sees to it that the log has dropped what the index has, and then checks the rest of the log.
 // If the log's list of dropped records is lost, the index vouches for its copy, or the list is made again from the index.
-func (s *Store) checkDrops(h *head) error {
+func (s *Store) checkDrops(h *head, read func(func(ledger.Reader) error) error, checkLog func(ledger.Reader) error) error {
 	if fromCopy, doubt := s.poolLog.DropsDoubt(); doubt != nil && !fromCopy {
 		return doubt
 	}
@@ -19,18 +20,40 @@ func (s *Store) checkDrops(h *head) error {
 	case len(s.db.Meta()) == 0 && doubt != nil && (!fromCopy || found.Flushed != nil && found.Flushed.Log.Dropped > s.log.Tally()):
 		return doubt
 	case h.LogSerial == s.log.Serial():
-		return s.readLedger(s.checkLog)
+		return read(checkLog)
 	case doubt == nil && s.log.Serial() != 0, s.log.Tally() > h.Dropped:
 		return errDropCutShort
 	case found.LeftOut || len(found.Stranded) > 0: // the index cannot tell those records from dropped ones
 		return cmp.Or(doubt, errDropCutShort)
 	}
-	return s.readLedger(func(l ledger.Reader) error {
-		if err := s.checkLog(l); err != nil {
+	return read(func(l ledger.Reader) error {
+		if err := checkLog(l); err != nil {
 			return err
 		}
 		return s.log.Restate(h.LogSerial, h.Dropped, h.End, l.PositionsIn)
 	})
+}
+
+// mendDropsBeforeRebuild makes a lost list again from an index that is about to go only for its tally's version.
+// After any error the rebuild finds the list as it was.
+func (s *Store) mendDropsBeforeRebuild(h *head) {
+	if _, doubt := s.log.DropsDoubt(); doubt == nil || h.Version != indexVersion || s.log.Settle(h.LogSerial) != nil {
+		return
+	}
+	w, err := ledger.NewWriter(s.db, s.log, h.Extent)
+	if err != nil {
+		return
+	}
+	s.db.Publish(nil)
+	snapshot, tip := s.db.Snapshot(), w.Tip()
+	defer snapshot.Release()
+	read := func(fn func(ledger.Reader) error) error { return fn(tip.On(snapshot).Reader()) }
+	isWhole := func(l ledger.Reader) error {
+		return l.CheckLog(func(blocklog.Span, int) error { return ledger.ErrInconsistent })
+	}
+	if s.checkDrops(h, read, isWhole) == nil {
+		_ = s.log.MendDropped(func(problem string) { s.options.Log.Warn("repairing the store", "problem", problem) })
+	}
 }
 
 var errDropCutShort = fmt.Errorf("%w: a collection was cut short", ledger.ErrInconsistent)
