@@ -26,6 +26,8 @@ None of the 28 pairs in a lab of eight then lost any. Test: `TestBothRootsAreLos
 | The spare sent the root's claims back up the tree. | A flag in the Confirm says that they are spreading already. An earlier release ignores it. |
 | The spare lacked parents from the coming wave, and was sent those too: 1.051 blocks for each gained, where 1.05 are allowed. | The keeper is asked next, with no blocks: reading them again took a large lab from 3.5 to 4.7 ms at p99, and it is now 3.5 to 4.0. The deputy has the claim in its pool, and the parents are on their own nodes. |
 
+Sending no blocks to the deputy either, when it was asked again, made it seem to refuse. Beside a root with a slow disk, p99 then rose from 28 to 370 ms.
+
 **Cost.** A root sends its own claims once more, and the flush moves from the other root to the deputy. It is still one round trip and one flush, but two for a claim that cites one which no wave has carried yet.
 
 **What is left.** A root still asks the other if its deputy is 24 ms slower, is late, refuses or lacks a parent, and about a claim that is pending. A 201 promises two disks, as before.
