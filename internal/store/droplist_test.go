@@ -17,6 +17,7 @@ func TestAListOfDroppedClaimsIsMadeAgainFromAnEarlierReleasesIndex(t *testing.T)
 	meta[1]-- // the tally's version
 	must(t, errors.Join(db.Freeze(meta)(), db.Close(), flipLastBit(fs, "data/log/dropped"), fs.Remove("data/log/dropped-copy")))
 	s := open(t, w.asNode(fs))
-	w.keepsItsDrop(s, kept)
+	w.holds(s, "those that were kept", true, kept...)
+	w.equal("claims, and lost", []any{s.Stats().Claims, s.Lost()}, []any{uint64(len(kept)), false})
 	w.verify(s)
 }
