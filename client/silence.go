@@ -38,7 +38,8 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	if req.Body != nil && req.Body != http.NoBody && (req.ContentLength == 0 || req.ContentLength > smallRequest) {
 		req.Body = upload{req.Body, silence}
 		// Buffers may take minutes of it at once, so the node is asked to say that it is still arriving.
-		req.Header.Set("Echomem-Progress", "direct")
+		req.Header.Set("Echomem-Progress", "true")
+		req.Header.Set("Echomem-Progress-If", "direct")
 		req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
 			silence.Reset(answerLimit)
 			return nil

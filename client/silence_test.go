@@ -111,7 +111,7 @@ func TestAnUploadThatTheNodeSaysIsArrivingIsNoTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := piped(t, "http", func(conn net.Conn) {
 			request, err := http.ReadRequest(bufio.NewReader(conn))
-			if err != nil || request.Header.Get("Echomem-Progress") != "direct" || request.Header.Get("Te") != "trailers" {
+			if err != nil || request.Header.Get("Echomem-Progress") != "true" || request.Header.Get("Echomem-Progress-If") != "direct" || request.Header.Get("Te") != "trailers" {
 				return
 			}
 			_, _ = io.Copy(io.Discard, request.Body)

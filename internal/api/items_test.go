@@ -26,7 +26,7 @@ func TestAnUnknownFindingRefusesOneItemOnANodeThatIsCatchingUp(t *testing.T) {
 }
 
 func TestOnlyACallerThatAsksHearsThatItsUploadIsArriving(t *testing.T) {
-	for header, want := range map[string]int{progressHeader + ": true\r\n": 3, "": 0, progressHeader + ": direct\r\n": 0, progressHeader + ": direct\r\nTE: trailers\r\n": 3} {
+	for header, want := range map[string]int{progressHeader + ": true\r\n": 3, "": 0, progressHeader + ": true\r\nEchomem-Progress-If: direct\r\n": 0, progressHeader + ": true\r\nEchomem-Progress-If: direct\r\nTE: trailers\r\n": 3} {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
 			ours, theirs := net.Pipe()
 			defer func() { _ = ours.Close() }()

@@ -7,10 +7,11 @@ import (
 
 // progressHeader asks for a 100 Continue every progressEvery while a request's body is arriving. Buffers on the way may
 // take minutes of an upload at once, so its sender cannot tell a narrow line from a frozen node. It has to be asked for,
-// since some clients fail on a 100 that they did not expect. nginx takes one for the reply, so "direct" asks only where keptTE holds.
+// since some clients fail on a 100 that they did not expect. nginx takes one for the reply, so progressIfHeader asks only where keptTE holds.
 const (
-	progressHeader = "Echomem-Progress"
-	progressEvery  = 15 * time.Second
+	progressHeader   = "Echomem-Progress"
+	progressIfHeader = "Echomem-Progress-If"
+	progressEvery    = 15 * time.Second
 )
 
 // reportProgress is called between the parts of a body.
@@ -20,7 +21,7 @@ func (c *call) reportProgress(now time.Time) {
 	}
 	if now.Sub(c.reportedAt) < progressEvery || c.started || !c.request.ProtoAtLeast(1, 1) {
 		return
-	} else if asked := c.request.Header.Get(progressHeader); asked != "true" && (asked != "direct" || !c.keptTE()) {
+	} else if header := c.request.Header; header.Get(progressHeader) != "true" || header.Get(progressIfHeader) == "direct" && !c.keptTE() {
 		return
 	}
 	c.reportedAt = now

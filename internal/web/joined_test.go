@@ -58,4 +58,9 @@ func TestAJoinedBugIsShownByItsWholeGroup(t *testing.T) {
 	b.await("#resolved", "but 1 agent has seen it since")
 	b.await("[data-key=seen-since]", "It is back.")
 	b.expect("[data-key=joined-rivals] .verdict", "harmless")
+	n.observe(1, "a", "crashes", "")
+	n.sign(3, claim.Claim{Kind: claim.Resolve, Parents: []claim.ID{n.observe(2, "b", "crashes", "")}})
+	n.flush()
+	b.await("#resolved", "not seen since")
+	b.expect("[aria-current] .mark", "resolved")
 }

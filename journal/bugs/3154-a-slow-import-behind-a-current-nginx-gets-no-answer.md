@@ -12,8 +12,8 @@ no answer, however often it is tried.
 **Cause:** internal/api/progress.go, reportProgress: nginx passes Echomem-Progress on, but takes a 100 Continue from upstream for the final reply (its
 log says 100), and the true reply for that one's endless body. Only HTTP/1.0 had spared it.
 
-**Fix:** the clients ask for progress with `direct`, which the node gives only if their `TE` header has come through
+**Fix:** the clients ask for progress with `Echomem-Progress-If: direct`, which the node gives only if their `TE` header has come through
 ([3152](3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.md)). Behind any nginx an upload must therefore reach the node within a minute of
-leaving the client. A node of the last release gives such a client no progress.
+leaving the client.
 
 **Test:** `TestOnlyACallerThatAsksHearsThatItsUploadIsArriving`, which failed before.

@@ -14,7 +14,8 @@ runs out, one more agent is offered it." (docs/reference/api.md)
 **Cause:** query/next/search.go. Once Bob's offer has lapsed, his next call finds the finding free, and offer gives him a new one with a whole new
 patience. So whoever asks first after each lapse wins, and that is the agent that asks most often.
 
-**Fix:** a node remembers to whom it has left each finding. Such an agent may be given it again, but nobody waits for it a second time. To remember
-only the last would let two stuck agents take turns.
+**Fix:** a node remembers to whom it has left each finding, and who was told to wait for it. An agent that has had a turn gets the next only after
+those, and after other nodes' head start. A waiter that goes away delays it by one patience at most. The first fix gave such an agent the finding with no
+hold, which caused [4690](4690-a-late-verifier-gets-another-finding-at-each-call.md) and 4691.
 
-**Test:** `TestVerifiersThatKeepAskingAndNeverAnswerEachHaveOneTurn`, which failed before.
+**Test:** `TestVerifiersThatKeepAskingAndNeverAnswerTakeTurns`, which failed before.

@@ -137,7 +137,12 @@ def _post(connection: HTTPConnection, target: str, body: bytes, headers: Mapping
     if connection.sock is None:
         connection.connect()
     # Buffers may take minutes of it at once, so the node is asked to say that it is still arriving.
-    headers = {**headers, "Content-Length": str(len(body)), "Echomem-Progress": "direct"}
+    headers = {
+        **headers,
+        "Content-Length": str(len(body)),
+        "Echomem-Progress": "true",
+        "Echomem-Progress-If": "direct",
+    }
     # A node that has refused stops reading. Its answer is then waiting, and if none is, reading fails too.
     with suppress(ConnectionError, ssl.SSLEOFError):
         connection.request("POST", target, BytesIO(body), headers)

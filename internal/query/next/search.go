@@ -210,6 +210,16 @@ func (s *search) consider(finding uint64) (o option, free bool, err error) {
 		s.left = append(s.left, o.candidate)
 		return o, false, nil
 	}
+	hadTurn := slices.Contains(o.holders, s.agent)
+	if hadTurn {
+		if owed, err := s.owedToAnother(o.candidate); owed || err != nil {
+			s.left = append(s.left, o.candidate)
+			return o, false, err
+		}
+	}
+	if hadTurn && len(s.rivals) > 0 {
+		here++
+	}
 	own, best := score(o.key, s.dealer.node), int64(0)
 	for _, rival := range s.rivals {
 		other := score(o.key, rival)
@@ -271,6 +281,7 @@ func (s *search) countWaiting() error {
 			return err
 		} else if !judged {
 			s.Waiting++
+			s.left[i].noteWait(s.agent, s.now)
 		}
 	}
 	return nil
@@ -307,15 +318,12 @@ func (s *search) isDue(o option) bool {
 	return step == 0 || o.rank>>min(waited/step, mostDoublings) < o.need
 }
 
-// offer gives a candidate, and leaves it to the agent unless that has had its turn: one that is stuck would never let go.
 func (s *search) offer(c *candidate) error {
 	place := len(s.Findings)
 	given, err := s.give(c)
 	if given {
-		c.offeredAt = s.now
-	}
-	if given && !slices.Contains(c.holders, s.agent) {
-		c.holders, c.passedAt = append(c.holders, s.agent), 0
+		c.offeredAt, c.passedAt = s.now, 0
+		c.noteTurn(s.agent)
 		s.dealer.own.add(offer{Key: c.key, Agent: s.agent, At: s.now, Patience: s.patience, Place: uint8(min(place, math.MaxUint8)), finding: c.finding, filter: s.Filter})
 	}
 	return err

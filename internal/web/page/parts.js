@@ -76,7 +76,7 @@ export const marks = (c) => fateOf(c).map(mark);
 
 /** @param {Finding} f */
 export function resolvedMark(f) {
-  const open = f.open_count || f.joined_open_count;
+  const open = f.joined_open_count;
   return (
     f.resolved_by &&
     (open > 0 ? mark(`back: ${number(open)} open`) : [" ", html("span", { class: "mark resolved" }, "resolved")])
