@@ -4,12 +4,12 @@ A model that wrote none of the changes read each existing test, checker, oracle,
 
 ## Objections that stand
 
-- **No test of `internal/api` reads a padded stream.** Its raw calls now send `TE: trailers`, which takes them off the path that curl and browsers get. We made streams write no padding, and the whole package passed. So the test of 3152 shows only that padding is chosen.
 - **The story "conclusions from one job's files" no longer tests a tie.** All its later roots are now copies, so it wants no count. We made conclusions tie no report to a run, and it passed. With each root in a finding of its own it keeps its old answer, and fails with that break.
-- **The case of 4008 cannot reach its check.** Its set-up needs the resolve to have expired, which the fix prevents. The proof of the fix is `ATotalLeavesTheLatestFixedBugsTheirResolves`.
 
 ## Objections that were met
 
+- **No test of `internal/api` reads a padded stream.** Its raw calls now send `TE: trailers`, which takes them off the path that curl and browsers get. We made streams write no padding, and the whole package passed. So the test of 3152 shows only that padding is chosen. It now reads a stream.
+- **The case of 4008 cannot reach its check.** Its set-up needs the resolve to have expired, which the fix prevents. The proof of the fix is `ATotalLeavesTheLatestFixedBugsTheirResolves`. The case is removed.
 | Change | Objection | Outcome |
 | --- | --- | --- |
 | `MCPResolvesAndSeesARegression` | A new test had overwritten its file. | Put back unchanged |
