@@ -45,7 +45,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Counting methods](design/counting-methods.md)
 - [Counting standing claims without a walk at ingest](design/counting-what-stands.md)
 - [Dating a sighting by what its node had heard](design/dating-by-what-was-heard.md)
+- [Dating runs and builds](design/dating-runs-and-builds.md)
 - [Joining findings that are one bug](design/joining.md)
+- [Judging a root in its own finding](design/judging-a-root-at-home.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
 - [Two histories: a second look](design/two-histories.md)
@@ -272,6 +274,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A thousand nodes on real machines](measurements/a-thousand-nodes.md)
 - [An outsider's record of failing labs](measurements/an-outsiders-record.md)
 - [Checking the tests that were changed for level 4](measurements/checking-the-tests-changed-for-level-4.md)
+- [Checking the tests that were changed for the new counts](measurements/checking-the-tests-changed-for-the-new-counts.md)
 - [Reading the design as a newcomer](measurements/design-review.md)
 - [Failures after the new store](measurements/failures-after-the-new-store.md)
 - [The last check](measurements/final-check.md)
@@ -1168,6 +1171,43 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4563. A piped attachment was empty after the first log](bugs/4563-a-piped-attachment-is-empty-after-the-first-log.md)
 - [4564. A pager behind a balancer reported a false fall](bugs/4564-a-pager-behind-a-balancer-reports-a-false-fall.md)
 - [4565. A pager that was stopped in a dispute gave no warning](bugs/4565-a-pager-stopped-in-a-dispute-gives-no-warning.md)
+- [4590. A rekeyed machine on an old image still ends a lost lab's wait for its restore](bugs/4590-a-rekeyed-old-image-ends-the-wait-for-a-restore.md)
+- [4591. A killed restore that is run again without --dir exits 0 in silence, and the lab refuses reads for good](bugs/4591-a-restore-run-again-without-dir-leaves-the-lab-held.md)
+- [4592. After --forget-older-than, running a killed restore again never ends its hold](bugs/4592-a-restore-run-again-after-a-forget-leaves-the-lab-held.md)
+- [4593. A pager whose node was down during a restore misses live bugs that are dated within the restore's span](bugs/4593-a-node-that-was-down-for-a-restore-misses-live-pages.md)
+- [4594. A finished restore's hold comes back from a repaired machine after going back a release, and stops all reads](bugs/4594-a-finished-restores-hold-comes-back-after-going-back.md)
+- [4595. After any restore, each new ephemeral machine puts off the whole lab's expiry](bugs/4595-after-any-restore-each-new-machine-puts-off-expiry.md)
+- [4598. One blank node of de97a1f lets an old image end a lost lab's wait](bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md)
+- [4610. A chown counts as a reboot](bugs/4610-a-chown-counts-as-a-reboot.md)
+- [4611. A copy over a container's volume is trusted](bugs/4611-a-copy-over-a-volume-is-trusted.md)
+- [4612. An absent node's copies fill a third disk](bugs/4612-an-absent-nodes-copies-fill-a-third-disk.md)
+- [4613. An imported block brings its expired parent back](bugs/4613-an-imported-block-brings-its-expired-parent-back.md)
+- [4614. A stale copy spreads while its node is dead](bugs/4614-a-stale-copy-spreads.md)
+- [4615. A stale imported block spreads](bugs/4615-a-stale-imported-block-spreads.md)
+- [4616. Fresh reads fail beside one peer of 0.3.0](bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md)
+- [4630. A copy of an old panic reopens and counts](bugs/4630-a-copy-of-an-old-panic-reopens-and-counts.md)
+- [4631. An import that is run again brings back a withdrawn panic](bugs/4631-an-import-run-again-brings-back-a-withdrawn-panic.md)
+- [4632. A Go regression stays closed if its import misses the resolve](bugs/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.md)
+- [4650. Fixed bugs push out open ones](bugs/4650-fixed-bugs-push-out-open-ones.md)
+- [4651. A spell brings expired claims back](bugs/4651-a-spell-brings-expired-claims-back.md)
+- [4652. A slow majority forgets its dates](bugs/4652-a-slow-majority-forgets-its-dates.md)
+- [4653. A backup during a split ends the wait for claims that it lacks](bugs/4653-a-backup-during-a-split-ends-the-wait.md)
+- [4654. A drop makes a regression read as resolved](bugs/4654-a-drop-makes-a-regression-resolved.md)
+- [4655. A drop makes a witness look like a copier](bugs/4655-a-drop-makes-a-witness-look-like-a-copier.md)
+- [4656. Going back a release brings dropped claims back](bugs/4656-a-second-upgrade-brings-dropped-claims-back.md)
+- [4670. A copy is dated before its moved original](bugs/4670-a-copy-is-dated-before-its-moved-original.md)
+- [4671. A correction that is imported after a rekey withdraws itself](bugs/4671-a-correction-withdraws-itself-after-a-rekey.md)
+- [4672. The retry of a moved observation is a second claim after an unlink](bugs/4672-a-moved-retry-after-an-unlink.md)
+- [4673. A name with "pass" in a word joined bugs](bugs/4673-a-name-with-pass-in-a-word-joins-bugs.md)
+- [4674. A retracted result with a masked name stood again](bugs/4674-a-retracted-result-with-a-masked-name-stands-again.md)
+- [4675. One new line makes an unchanged file new](bugs/4675-one-new-line-makes-a-file-new.md)
+- [4676. A link, or a hash in capitals, is new at each import](bugs/4676-a-link-or-a-capital-hash-is-new-at-each-import.md)
+- [4677. Moved dates ratchet minutes ahead](bugs/4677-moved-dates-ratchet-ahead.md)
+- [4678. A dated resolve is swallowed after its retraction](bugs/4678-a-dated-resolve-is-swallowed-after-its-retraction.md)
+- [4690. A late verifier got another finding at each call](bugs/4690-a-late-verifier-gets-another-finding-at-each-call.md)
+- [4691. A finding went to every verifier at once](bugs/4691-a-finding-goes-to-every-verifier-at-once.md)
+- [4696. A new client got no progress from an old node](bugs/4696-a-new-client-gets-no-progress-from-an-old-node.md)
+- [4697. The page marked a resolved joined bug as back](bugs/4697-the-page-marks-a-resolved-joined-bug-as-back.md)
 - [4820. A line with an empty key comes back after its retraction](bugs/4820-a-line-with-an-empty-key-comes-back.md)
 - [4840. A log file that is put back is ignored](bugs/4840-a-log-file-that-is-put-back-is-ignored.md)
 - [4920. A test completed a token by chance](bugs/4920-a-test-completed-a-token-by-chance.md)
