@@ -7,7 +7,6 @@ import (
 
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
-	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // kinship says how far a change can spread among one finding's claims. A group is the runs and reports that its
@@ -97,16 +96,9 @@ func (k *kinship) reach(origin uint32, end uint64) (origins lineage.Set) {
 }
 
 // reachesAny is false of a claim that cannot have changed another as it came.
-func (k *kinship) reachesAny(r *tally.Row) bool {
-	return r.Role == counting.Retraction || k.repeats[r.Seq]
-}
-
-// reachOf is reach for one claim, as it came.
-func (k *kinship) reachOf(r *tally.Row, origin uint32) lineage.Set {
-	if !k.reachesAny(r) {
-		return nil
-	}
-	return k.reach(origin, r.Seq+1)
+func (k *kinship) reachesAny(seq uint64) bool {
+	_, retracts := slices.BinarySearch(k.retractions, seq)
+	return retracts || k.repeats[seq]
 }
 
 func (k *kinship) withLenders(origins lineage.Set, origin uint32, end uint64) lineage.Set {

@@ -13,6 +13,13 @@ import (
 
 // shaken returns, in order, the conclusions of an evaluation that such a claim may change. It has the walks forget what may be wrong now.
 func (d *StepCache) shaken(v *View, r *Evaluation, signerTable *counting.SignerTable, by tally.Retraction) (conclusions []int32, err error) {
+	reaches := true
+	if r.judgedIn[by.Finding] {
+		err = v.withKinship(by.Finding, by.Seq+1, func(k *kinship) { reaches = k.reachesAny(by.Seq) })
+	}
+	if err != nil || !reaches {
+		return nil, err
+	}
 	origin := v.SignerTable.Origin(by.Signer)
 	if r.MayRestOn(origin, by.Finding) {
 		r.forgetAll(origin)
@@ -71,12 +78,12 @@ func (h *home) originsIn(groups []uint32) (origins lineage.Set) {
 	return origins
 }
 
-// originsReached returns those whose conclusions may depend on an enrolment's claims in a finding. reach tells that from its kinship.
-func (v *View) originsReached(signerTable *counting.SignerTable, finding uint64, enrolment uint32, reach func(k *kinship, origin uint32) lineage.Set) (origins lineage.Set, err error) {
+// originsReached returns those whose conclusions may depend on an enrolment's claims in a finding. It goes by the claims below a seq.
+func (v *View) originsReached(signerTable *counting.SignerTable, finding uint64, enrolment uint32, end uint64) (origins lineage.Set, err error) {
 	origin := v.SignerTable.Origin(enrolment)
 	s, err := v.Latest(finding)
 	if err == nil && !s.Dead && !signerTable.FormerRules() && s.Cited != lineage.One(enrolment) {
-		err = v.withKinship(finding, v.Head.Claims, func(k *kinship) { origins = reach(k, origin) })
+		err = v.withKinship(finding, v.Head.Claims, func(k *kinship) { origins = k.reach(origin, end) })
 	}
 	origins.Add(origin)
 	return origins, err

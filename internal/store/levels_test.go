@@ -184,7 +184,7 @@ func TestLogsThatShareNoRunHaveNoConclusionJudgedAgain(t *testing.T) {
 	}
 }
 
-// The retraction changes the crash's finding after each of the conclusions, so the watch needs that as it was.
+// The retraction changes the crash's finding after each of the conclusions, so the watch needs that as it was. The late runs change nothing.
 func TestAWatchThatIsBehindReadsTheRootsFindingOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const conclusions = 500
@@ -197,6 +197,9 @@ func TestAWatchThatIsBehindReadsTheRootsFindingOnce(t *testing.T) {
 			w.derive(1, run, w.saw(1, "x", run))
 		}
 		w.retract(0, w.saw(0, "x", ""))
+		for _, run := range numbered("late-", conclusions) {
+			w.make(w.enrolments[1], claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: "crashes", Run: run, At: 1})
+		}
 		ingest(t, s, w.claims...)
 		told := 0
 		allocated := allocatedBy(func() {
