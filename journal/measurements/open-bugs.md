@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 149 open bugs, worst kind first, and 105 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 91 open bugs, worst kind first, and 66 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -8,127 +8,67 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
-| Loss | [4183](../bugs/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.md) | Of two hosts, a replaced one with a slow clock gives 201s that expire in a second, though it is connected and its peer tells it the time. | [4183](../../test/open/4183-a-replaced-host-with-a-slow-clock-loses-its-201s.py) |
-| Loss | [4185](../bugs/4185-a-restart-makes-nodes-differ-on-whether-a-step-has-stood.md) | A restart begins the wait for a step back anew, so one node takes slow-dated claims while the other's time has not fallen. They expire in seconds. | [4185](../../test/open/4185-a-restart-makes-nodes-differ-on-whether-a-step-has-stood.py) |
-| Loss | [4210](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | After the recipe for a lost lab, a surviving machine that is retired never hands over the 201s that it alone holds. | [4210](../../test/open/long/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.py) |
-| Loss | [4215](../bugs/4215-a-drains-read-back-reads-only-the-page-cache.md) | The only holder's search for damage reads its page cache and not its disk, so a drain exits 0 and a 201 is lost at the next reboot. | [4215](../../test/open/4215-a-drains-read-back-reads-only-the-page-cache.py) |
-| Loss | [4300](../bugs/4300-a-clock-that-stood-still-dates-claims-that-expire-early.md) | A machine that was down for days boots cut off with a slow clock. Its lone claims expire at the first cut after the heal, within `--at-least`. | [4300](../../test/open/4300-a-clock-that-stood-still-dates-claims-that-expire-early.py) |
-| Loss | [4272](../bugs/4272-a-correction-with-now-stays-on-one-node.md) | `retain --now` through a cut-off node exits with 0, and the others drop by the mistake that it corrects. | [4272](../../test/open/4272-a-correction-with-now-through-a-cut-off-node.py) |
 | Loss | [145](../bugs/145-split-lost-both-witnesses.md) | In an uneven split that outlasts `--at-least` and the grace, the majority drops its lone witness, so a confirmed exploit is never counted. | [145](../../test/open/145-an-uneven-split-drops-a-witness.py) |
-| Loss | K3 | The two roots hold each other's second copies, so losing those two disks at once usually loses 201s: the survivors lacked up to 90 after 22 of 32 double kills. | None |
-| Loss | 1022 | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
-| Loss | [862](../bugs/862-old-pending-claim-of-a-node-that-is-down.md) | While its node is away, a pending claim has one live copy. | None |
-| Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of some 201s in that zone until its handover ends. | None |
-| Loss | [1341](../bugs/1341-damage-leaves-an-expired-claim-pending.md) | `drain` may not hand over an old claim whose ancestor it lacks. It now waits for absent nodes, but no test shows that this is enough. | None |
+| Loss | [1022](../bugs/1022-without-zones-a-lost-site-takes-its-201s.md) | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
+| Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of a 201 there, and the claim goes with that zone. | [1470](../../test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py) |
 | Loss | [K6](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two disks of three are wiped, an export to a pipe or a new name succeeds without the claims that only they held. | [K6](../../test/open/K6-an-export-succeeds-without-lost-claims.py) |
-| Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A claim with an old `at` can expire between two backups, if they are further apart than `--grace`, or after `--now`. | None |
-| Loss | [175](../bugs/175-assume-ready-skipped-the-reclaim.md) | A pending block that was imported is not copied again by the node that took it, so it has one disk. | None |
-| Hole | [4221](../bugs/4221-an-agents-key-makes-up-for-a-lost-withholding.md) | A node that knows that it has lost a record shows withheld text again once any other record comes, such as a new agent's key file. | [4221](../../test/open/4221-an-agents-key-makes-up-for-a-lost-withholding.py) |
-| Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a secret that reads as an ordinary word, or is in a subject's host or path. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
-| Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that three claims shared, withheld or not, outlasts expiry in dictionaries that go to every peer and backup. The limit was written after passwords were found there. | None |
-| Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | MCP's guard misses invented evidence, what its node lacks, and parts of a withheld text that was read elsewhere, so an echo counts as a witness. | None |
-| Wrong answer | [3000](../bugs/3000-one-machine-pages-a-regression-past-min-nodes.md) | After a resolve, two agents of one machine page a pager that has --min-nodes 2. | [3000](../../test/open/3000-one-machine-pages-a-regression-past-min-nodes.py) |
-| Wrong answer | [3003](../bugs/3003-a-go-regression-in-a-newer-build-stays-resolved.md) | A Go panic that comes back in a build from after its resolve leaves the finding resolved, and the import says nothing. | [3003](../../test/open/3003-a-go-regression-in-a-newer-build-stays-resolved.py) |
+| Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if its node is away at the cut, and the backup's node has restarted. | [K7](../../test/open/K7-a-backdated-claim-of-an-absent-node-misses-every-backup.py) |
+| Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
+| Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a dictionary after they have expired. | [1522](../../test/open/1522-shared-text-outlasts-its-claims.py) |
+| Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
 | Wrong answer | [3005](../bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md) | A crash in or beneath a C++ lambda that a library calls becomes another finding when a line is added above it. | [3005](../../test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py) |
-| Wrong answer | [3012](../bugs/3012-a-copy-with-an-older-built-at-closes-a-regression.md) | A later copy of a regression's log, imported with an older --built-at, closes the regression. | [3012](../../test/open/3012-a-copy-with-an-older-built-at-closes-a-regression.py) |
-| Wrong answer | [3259](../bugs/3259-one-import-gets-two-dates-and-a-race-counts-twice.md) | Two agents that import the same logs, each in one command, count twice if one's node learns the lab's time during its import. | [3259](../../test/open/3259-one-import-gets-two-dates-and-a-race-counts-twice.py) |
-| Wrong answer | [3265](../bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md) ([1002](../bugs/1002-clients-take-the-nodes-clock.md)) | A resolve hides a later regression if its program's clock is fast, or if one host of two has a wrong clock (K15). | [3265](../../test/open/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.py) |
-| Wrong answer | [3267](../bugs/3267-K11-clocks-that-step-back-hide-a-regression.md) (K11) | When three clocks of five go back a minute, a right default_at is moved back too, and hides a regression. | [3267](../../test/open/3267-K11-clocks-that-step-back-hide-a-regression.py) |
-| Wrong answer | [3309b](../bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md) | A second record that the last release left of a claim, which it then dropped, still comes back at a rebuild. | [3309b](../../test/open/3309b-a-stray-of-the-last-releases-drop-comes-back.py) |
-| Wrong answer | [3350](../bugs/3350-one-job-counts-twice-through-conclusions.md) | One job makes `exploitable` count 2 when an agent concludes it from a copy of the job's log, which the node itself calls a copy. | [3350](../../test/open/3350-one-job-counts-twice-through-conclusions.py) |
-| Wrong answer | [3351](../bugs/3351-a-conclusion-outlives-its-retracted-parent.md) | A conclusion goes on counting after its only parent is retracted, if that parent is a derivation. | [3351](../../test/open/3351-a-conclusion-outlives-its-retracted-parent.py) |
-| Wrong answer | [3352](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A bug whose fix did not work stays closed however many agents crash the fixed code, if they give --built-at as the manual says. | [3352](../../test/open/3352-built-at-hides-a-fix-that-did-not-work.py) |
-| Wrong answer | [3352b](../bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md) | A resolve that is dated by its fix is not reopened by crashes in that fix. | [3352b](../../test/open/3352b-a-resolve-dated-by-its-fix-hides-that-fix.py) |
-| Wrong answer | [3353](../bugs/3353-a-conclusion-from-an-old-log-reopens-a-fixed-bug.md) | Logs from before a resolve reopen "exploitable", and page, when other agents import them again and conclude from them. | [3353](../../test/open/3353-a-conclusion-from-an-old-log-reopens-a-fixed-bug.py) |
-| Wrong answer | [3356](../bugs/3356-a-moved-agents-claims-are-listed-child-first.md) | `claims --agent` lists a derivation before its parent, if the agent has had two keys. | [3356](../../test/open/3356-a-moved-agents-claims-are-listed-child-first.py) |
-| Wrong answer | [3357](../bugs/3357-a-drop-gives-a-copier-evidence-of-its-own.md) | A drop raises `own_evidence`: a witness who only repeated another's evidence comes to look independent. | [3357](../../test/open/3357-a-drop-gives-a-copier-evidence-of-its-own.py) |
-| Wrong answer | [3358](../bugs/3358-search-misses-a-turkish-or-greek-verdict.md) | A search finds nothing if one of its words is a verdict with a dotless i or a final sigma. | [3358](../../test/open/3358-search-misses-a-turkish-or-greek-verdict.py) |
-| Wrong answer | [3359](../bugs/3359-a-runs-own-reporter-is-called-its-copier.md) | Agents that conclude from their own crashes are dismissed as copiers, if somebody who copied their logs concluded first. | [3359](../../test/open/3359-a-runs-own-reporter-is-called-its-copier.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
-| Wrong answer | [3524](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) ([195](../bugs/195-old-pending-claim-had-one-copy.md)) | A node that held a pending claim's second copy, and slept while that was accepted and expired, says 202 pending for good. | [3524](../../test/open/3524-1900-a-holder-that-slept-says-pending-for-good.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
-| Wrong answer | [3551](../bugs/3551-mcps-report-makes-a-new-claim-at-each-retry.md) | MCP's `report` makes another claim each time that it is called with the same arguments. | [3551](../../test/open/3551-mcps-report-makes-a-new-claim-at-each-retry.py) |
-| Wrong answer | [3555](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | Importing an unchanged file again brings back a resolve that its agent has retracted, and closes a live bug. | [3555](../../test/open/3555-importing-again-brings-back-a-retracted-resolve.py) |
-| Wrong answer | [3556](../bugs/3556-importing-a-correction-again-undoes-its-retraction.md) | Importing an unchanged file again brings back a retracted observation, if an earlier line of the file is a retraction. | [3556](../../test/open/3556-importing-a-correction-again-undoes-its-retraction.py) |
-| Wrong answer | [3562](../bugs/3562-mcps-fetch-skips-files-after-a-retraction.md) | MCP's `fetch` leaves out a file of a standing claim, with no word, if another claim is retracted between two of its pages. | [3562](../../test/open/3562-mcps-fetch-skips-files-after-a-retraction.py) |
-| Wrong answer | [3570](../bugs/3570-a-local-claim-sent-again-with-its-at-is-a-second.md) | A `local` claim that is sent again with the reply's `at`, as the manual says, is a second claim if its agent had a pending retraction. | [3570](../../test/open/3570-a-local-claim-sent-again-with-its-at-is-a-second.py) |
-| Wrong answer | [3650](../bugs/3650-the-page-says-that-a-joined-regression-was-not-seen.md) | The page says "not seen since" of a resolved bug that was seen again under a joined subject. | [3650](../../test/open/3650-the-page-says-that-a-joined-regression-was-not-seen.py) |
-| Wrong answer | [3651](../bugs/3651-the-page-calls-a-copy-an-independent-origin.md) | The page's lineage says "2 independent origins" of one log and its copy. | [3651](../../test/open/3651-the-page-calls-a-copy-an-independent-origin.py) |
-| Wrong answer | [3652](../bugs/3652-a-joined-row-has-the-messages-of-one-member.md) | A joined bug's row on the page has the group's count beside the messages of one member. | [3652](../../test/open/3652-a-joined-row-has-the-messages-of-one-member.py) |
-| Wrong answer | [3653](../bugs/3653-the-page-gives-a-withdrawn-message-a-count.md) | The page shows Count 1 for a retracted observation and its relay, and the relay reads as if the relayer had retracted it. | [3653](../../test/open/3653-the-page-gives-a-withdrawn-message-a-count.py) |
-| Wrong answer | [3654](../bugs/3654-explain-counts-a-method-that-it-does-not-list.md) | The page and `explain` say "2 methods" beside witnesses that show one. | [3654](../../test/open/3654-explain-counts-a-method-that-it-does-not-list.py) |
-| Wrong answer | [3655](../bugs/3655-a-search-leaves-out-near-matches.md) | A search silently leaves out a finding if a word has punctuation after it, or is only part of its verdict. | [3655](../../test/open/3655-a-search-leaves-out-near-matches.py) |
-| Wrong answer | [3743](../bugs/3743-a-conclusion-stands-on-a-parent-that-has-fallen.md) | A conclusion counts though a parent has fallen with its crash. This is the rest of 3351. | [3743](../../test/open/3743-a-conclusion-stands-on-a-parent-that-has-fallen.py) |
-| Wrong answer | [4008](../bugs/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md) | Under a total, a cut-off node's old relay brings back a bug's expired witness without its resolve, so a fixed bug is open again and pages. | [4008](../../test/open/4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.py) |
-| Wrong answer | [4035](../bugs/4035-after-a-rekey-standing-applies-a-later-revocation.md) | After a rekey, /v1/standing applies a revocation that came later than `as_of`, and forgets a void that came before. | [4035](../../test/open/4035-after-a-rekey-standing-applies-a-later-revocation.py) |
-| Wrong answer | [4037](../bugs/4037-after-an-image-a-retry-undoes-its-retraction.md) | After a disk is put back from an image, a lost 202 that is sent again becomes another claim, and undoes its agent's retraction (3253). | [4037](../../test/open/4037-after-an-image-a-retry-undoes-its-retraction.py) |
-| Wrong answer | [4153](../bugs/4153-what-a-hold-does-not-cover.md) | A node that restarts in the middle of a restore forgets the hold, and serves the half as current while the restore still runs. | [4153](../../test/open/4153-a-restart-forgets-a-restores-hold.py) |
-| Wrong answer | [4154](../bugs/4154-a-split-during-a-restore-pages-resolved-bugs.md) | If the restore's node is cut off midway, the restore exits 0, and 30 s later the majority serves its half as current and pages resolved bugs. | [4154](../../test/open/long/4154-a-split-during-a-restore-pages-resolved-bugs.py) |
-| Wrong answer | [4157](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | As 3252, but the pager's node is cut off during the restore. It catches up after the heal, and its pager pages every resolved bug. | [4157](../../test/open/long/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.py) |
-| Wrong answer | [4158](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | As 3252, in a rolling upgrade: a node of de97a1f ignores the hold and pages resolved bugs, and the new restore exits 0 with no word of it. | [4158](../../test/open/4158-a-node-of-the-last-release-serves-half-a-restore.py) |
-| Wrong answer | [4160](../bugs/4160-a-killed-restore-pages-resolved-bugs-after-30-s.md) | As 3252, 30 s later: once a restore is killed, the lab serves its half as the present state at full coverage, with no warning, and resolved bugs page. | [4160](../../test/open/long/4160-a-killed-restore-pages-resolved-bugs-after-30-s.py) |
-| Wrong answer | [4163](../bugs/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.md) | As 4072, through a node of de97a1f: the torn snapshot is still written. After the advised --assume-expired, a restore exits 0 and reopens the fixed bug. | [4163](../../test/open/4163-a-torn-snapshot-of-an-old-node-still-reopens-a-bug.py) |
 | Wrong answer | [4190](../bugs/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md) | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
-| Wrong answer | [4191](../bugs/4191-a-void-of-three-resolves-reopens-a-fixed-bug.md) | As 3503, but the agent that fixed a bug resolves it three more times in a bad spell. Under a total, a void of that spell reopens the bug. | [4191](../../test/open/4191-a-void-of-three-resolves-reopens-a-fixed-bug.py) |
-| Wrong answer | [4194](../bugs/4194-a-slow-peer-makes-a-node-forget-what-expired.md) | As 3500, but by a clock: one slow host of two makes both forget what has expired. An expired id gets 404, and its relay stays pending. | [4194](../../test/open/4194-a-slow-peer-makes-a-node-forget-what-expired.py) |
-| Wrong answer | [4212](../bugs/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.md) | An old copy of `data/` that is put into a freshly installed bundle is trusted, and so ends a lost lab's wait for its restore. | [4212](../../test/open/4212-an-old-data-folder-in-a-fresh-bundle-is-trusted.py) |
-| Wrong answer | [4213](../bugs/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.md) | An ephemeral node's 201 still takes an unknown new node for its second copy, so after one lost disk a full answer lacks it. | [4213](../../test/open/4213-an-ephemeral-nodes-201-rests-on-an-unknown-node.py) |
-| Wrong answer | [4217](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | While one node still runs de97a1f, upgraded nodes count a rolled-back node in `connected` without its retraction. | [4217](../../test/open/4217-an-old-node-launders-a-rolled-back-nodes-debt.py) |
-| Wrong answer | [4219](../bugs/4219-an-old-image-ends-the-wait-for-a-restore.md) | One machine on an old disk image ends a lost lab's wait for its restore, and the lab answers as whole. | [4219](../../test/open/4219-an-old-image-ends-the-wait-for-a-restore.py) |
-| Wrong answer | [4220](../bugs/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.md) | Beside empty disks that still run de97a1f, an upgraded node on an old copy of its folder answers as the whole lab. | [4220](../../test/open/4220-beside-old-empty-nodes-an-old-copy-ends-the-wait.py) |
-| Wrong answer | [4243](../bugs/4243-a-joined-list-by-prefix-gives-a-bug-twice.md) | A joined list by prefix gives one bug twice, if an older member reaches the node between two pages. | [4243](../../test/open/4243-a-joined-list-by-prefix-gives-a-bug-twice.py) |
-| Wrong answer | [4245](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a Go panic that de97a1f imported counts anew, since the crash has a new subject: one agent's two runs give a count of 2. | [4245](../../test/open/4245-a-copy-of-a-renamed-go-panic-counts-anew.py) |
-| Wrong answer | [302](../bugs/302-recent-snapshot.md) | Machines that are rolled back together answer without their later 201s. So does one, if a copy from the last minute before a crash is written over its files. | None; a test asserts the present answer |
+| Wrong answer | [302](../bugs/302-recent-snapshot.md) | Two machines that are rolled back together make a majority with two that were down, and answer without their 201. | [302](../../test/open/302-two-machines-that-are-rolled-back-together-answer.py) |
 | Wrong answer | [466](../bugs/466-one-folder-imported-at-once.md), [702](../bugs/702-piped-reports-imported-at-once.md) | Agents that race through the same files each count, with a command for each file, a long or late pipe, or an import of over an hour (old promise K25). | [466](../../test/open/466-racing-imports-each-count.py) |
 | Wrong answer | [332](../bugs/332-backdated-copy.md), [331](../bugs/331-copy-with-an-equal-time.md) | A copy of another agent's run counts as a second witness if it is backdated, or has the same time across a split, and the author has another run (old promise C14). | [332](../../test/open/332-a-backdated-copy-counts.py) |
 | Wrong answer | [432](../bugs/432-named-run-and-its-copy.md) | One file counts 2 if its copy is imported before its author imports it with `--run`. | [432](../../test/open/432-a-copy-that-comes-first-counts.py) |
 | Wrong answer | [449](../bugs/449-gcc-and-clang-split-a-crash.md), [772](../bugs/772-static-functions-in-capital-namespaces-join.md) | Two bugs are one finding, which invents a witness, for `Reader::get` and `Writer::get`, or `tga::open` and `pcx::open`, in one file with the same callers. 0.3.0 kept the second pair apart, and the first with clang's logs. | [449](../../test/open/449-methods-of-one-name-are-one-bug.py) |
-| Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A virtual machine that resumes with its clocks unmoved gives 404 at full `connected` for up to 5 s, and in a lab of two `fresh=true` is no remedy. | None; a test asserts the present answer |
-| Wrong answer | K12 | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
-| Wrong answer | [215](../bugs/215-what-escapes-a-revocation.md), [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A `void` misses what is pending or is backdated after it, and its further voids withdraw, for good, any later honest claim with one of their dates. | [215](../../test/open/215-a-void-misses-what-is-backdated-after-it.py) |
-| Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | None; a test asserts the present answer |
-| Wrong answer | K13 | A lab that has not run `upgrade finalize` keeps the wrong counts of 0.3.0, in imports under one `--run`, excerpts of one log and pending retractions. | None; a test asserts the present answer |
-| Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | None; a test asserts the present answer |
+| Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A machine that resumes with its clocks unmoved gives 404 at full `connected` for a claim that was stored in its pause. | [309](../../test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py) |
+| Wrong answer | [K12](../bugs/K12-a-copy-of-an-expired-report-counts.md) | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
+| Wrong answer | [215](../bugs/215-what-escapes-a-revocation.md), [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void misses a claim that is published during its span, after it was signed, and dated before that span. A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [215](../../test/open/215-a-void-misses-what-is-backdated-after-it.py), [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
+| Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | [1200](../../test/open/1200-excerpts-of-one-process-count-twice.py) |
+| Wrong answer | K13 | A lab that has not run `upgrade finalize` keeps the wrong counts of the release that made it. | [K13](../../test/open/K13-a-lab-that-is-not-finalized-keeps-old-counts.py) |
+| Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | [755](../../test/open/755-a-replaced-module-splits-one-crash.py) |
 | Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
 | Wrong answer | [824](../bugs/824-second-report-of-an-old-run-reopens.md) | A second file of an old `--run` reopens a resolved finding, and pages a regression that is none. | [824](../../test/open/824-a-second-file-of-an-old-run-reopens-a-bug.py) |
-| Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | None; a test asserts the present answer |
-| Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | None |
-| Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | None |
-| Wrong answer | K14 | The copy of a SARIF report that 0.3.0 imported counts once more if it holds a malformed address (261 and 1,093 of 5,000 generated). | None |
-| Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | None; a test asserts the present answer |
-| Wrong answer | K15 | With fewer than three hosts, or after an hour cut off, a wrong clock dates claims wrongly, and a `void` of the true span misses them. | None |
-| Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound though it has lost whole records from its end. | None |
-| Wrong answer | [1040](../bugs/1040-mcp-did-not-fit-common-hosts.md) | MCP's `explain` pages by offset, so it skips or repeats a witness if one comes or retracts between two pages. | None |
-| Page | [3152](../bugs/3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.md) | Behind two nginx with their defaults, the inner one of 1.29.7 or later and the outer one older, a watch gets no event. | [3152](../../test/open/3152-a-watch-behind-a-new-and-an-old-nginx-gets-no-events.py) |
-| Page | [3154](../bugs/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.md) | Behind nginx with the defaults of 1.29.7 and later, an upload that takes over 15 s to reach the node gets no answer, however often it is tried. | [3154](../../test/open/long/3154-a-slow-import-behind-a-current-nginx-gets-no-answer.py) |
-| Page | [3360](../bugs/3360-a-stuck-verifier-keeps-its-finding-past-every-patience.md) | A verifier that keeps asking and never answers takes its finding again each time that patience runs out, so nobody else gets it. | [3360](../../test/open/3360-a-stuck-verifier-keeps-its-finding-past-every-patience.py) |
-| Page | [3564](../bugs/3564-follower-stops-when-its-last-claim-expires.md) | If the claims at a follower's place expire and the index is then rebuilt, it stops. | None |
+| Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | [166](../../test/open/166-a-cut-off-nodes-relay-brings-a-claim-back.py) |
+| Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
+| Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | [1400](../../test/open/1400-an-old-import-undoes-a-retraction-that-its-node-lacks.py) |
+| Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | [234](../../test/open/234-a-word-runs-into-ubsans-line.py) |
+| Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
+| Wrong answer | [4632](../bugs/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.md) | A Go panic in code newer than the fix stays resolved if its import does not see the resolve: it came first, or its node was cut off. | [4632](../../test/open/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.py) |
+| Wrong answer | [3265b](../bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md) | A resolve from a fast clock hides a later crash that gives `built_at`. | [3265b](../../test/open/3265b-a-resolve-from-a-fast-clock-hides-a-new-build.py) |
+| Wrong answer | [4598](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | As 4219, in a mixed lab: one blank node of de97a1f lets a machine on an old image end the wait for a restore, on the upgraded nodes too. | [4598](../../test/open/long/4598-one-old-blank-node-lets-an-old-image-end-the-wait.py) |
+| Wrong answer | [4656](../bugs/4656-a-second-upgrade-brings-dropped-claims-back.md) | Upgrading, going back and upgrading again brings dropped claims back on every node, if one store once had damage (3309b again). | [4656](../../test/open/4656-a-second-upgrade-brings-dropped-claims-back.py) |
+| Wrong answer | [3352c](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A resolve with no `--at` hides a crash whose `--built-at` is the fix's. | None |
+| Wrong answer | [3555b](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | A file with no plain observation, whose date is over 5 s ahead, is new at each import, and can bring back a retracted resolve. | None |
+| Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | None |
+| Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound, though it has lost whole records from its end. | [651](../../test/open/651-verify-passes-a-short-store-that-0.2.0-collected.py) |
+| Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | None |
+| Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | None |
+| Wrong answer | [4217b](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | In a lab of two releases in which most nodes have rebooted, `connected` can count a rolled-back node. | None |
+| Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | None |
+| Page | [3564](../bugs/3564-follower-stops-when-its-last-claim-expires.md) | If the claims at a follower's place expire and the index is then rebuilt, it stops. | [3564](../../test/open/3564-a-follower-stops-after-a-drop-and-a-rebuild.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | None |
-| Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | None |
-| Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | None |
-| Page | [4241](../bugs/4241-a-resolve-that-closed-nothing-pages-again.md) ([409](../bugs/409-open-pager-pages-with-no-rise.md)) | A pager pages an open bug a second time, under a new number, after a resolve that closed nothing. | [4241](../../test/open/4241-a-resolve-that-closed-nothing-pages-again.py) |
-| Page | [4242](../bugs/4242-a-moved-joined-pager-misses-a-regression.md) | A joined pager that is moved never pages a regression, if the resolve is dated by its fix and is on a finding that was linked meanwhile. | [4242](../../test/open/4242-a-moved-joined-pager-misses-a-regression.py) |
+| Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | [3762](../../test/open/3762-a-pager-skips-after-a-drop-and-a-rebuild.py) |
+| Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
-| Page | [4246](../bugs/4246-a-void-and-a-restart-hide-a-rise-and-fall.md) | A pager that is away for a void and a clean restart of its node misses rises and falls, though every claim is held. | [4246](../../test/open/4246-a-void-and-a-restart-hide-a-rise-and-fall.py) |
-| Page | [4271](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses what a cut-off node confirmed and resolved, if that heals during a restore. | [4271](../../test/open/4271-a-heal-during-a-restore-is-taken-for-history.py) |
 | Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
-| Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | None |
+| Page | [409](../bugs/409-open-pager-pages-with-no-rise.md) | A pager pages an open bug a second time, after a resolve that closed nothing and one more sighting. | [409](../../test/open/409-a-resolve-that-closed-nothing-pages-again.py) |
+| Page | [4692](../bugs/4692-a-moved-joined-pager-pages-an-open-bug-again.md) | A joined pager that is moved pages a bug again though it never fell, if a long-resolved finding was linked to it and one more agent saw it. | [4692](../../test/open/4692-a-moved-joined-pager-pages-an-open-bug-again.py) |
+| Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3156](../bugs/3156-wait-ready-never-returns-for-a-node-with-tls.md) | Once a node serves its API over TLS, as the manual tells, `wait_ready` loops for ever in silence, and with it `upgrade_nodes`. | [3156](../../test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py) |
-| Hang or refusal | [3407](../bugs/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.md) | After a node of the previous release is rekeyed, `upgrade finalize` passes without it, and the node can no longer start. | [3407](../../test/open/3407-finalize-passes-over-a-rekeyed-node-of-the-old-release.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab, and nothing has said so. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
-| Hang or refusal | [3506](../bugs/3506-signing-the-same-policy-again-stops-expiry.md) | Running the same `retain` again starts the grace anew, so a lab whose set-up script runs more often than the grace never drops. | [3506](../../test/open/3506-signing-the-same-policy-again-stops-expiry.py) |
-| Hang or refusal | [3552](../bugs/3552-a-watch-that-is-told-to-wait-floods-its-proxy.md) | `echomem watch` asks again thousands of times a second if it is told to wait for 3 s or more. | [3552](../../test/open/3552-a-watch-that-is-told-to-wait-floods-its-proxy.py) |
 | Hang or refusal | [3566](../bugs/3566-a-frozen-node-holds-a-call-for-minutes.md) | A call to a frozen node takes 90 s in Python, and 2 to 4 minutes in a command, where the manual gives 60 s and 15 s of retries. | [3566](../../test/open/long/3566-a-frozen-node-holds-a-call-for-minutes.py) |
 | Hang or refusal | [3567](../bugs/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.md) | MCP's `report` gives no answer for as long as its node cannot judge a publish, where `observe` says to try again after 15 s. | [3567](../../test/open/long/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.py) |
 | Hang or refusal | [3568](../bugs/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.md) | On an ephemeral node, a hiccup of the permanent ones makes `import` end with 1, as for bad input, and MCP say that nothing was published. | [3568](../../test/open/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.py) |
 | Hang or refusal | [3569](../bugs/3569-new-clients-cannot-publish-where-only-v1-is-routed.md) | Upgraded commands cannot publish through a proxy that routes only /v1 and gives 503 for the rest. The changelog does not say so. | [3569](../../test/open/3569-new-clients-cannot-publish-where-only-v1-is-routed.py) |
 | Hang or refusal | [4015](../bugs/4015-a-full-node-stays-full-after-nine-tenths-have-expired.md) (K28) | A node whose disk its peers' claims have filled stays unwritable, and out of the lab, after nine tenths of its claims have expired. | [4015](../../test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py) |
-| Hang or refusal | [4063](../bugs/4063-backups-across-two-releases.md) | With nothing lost, a backup of a node of de97a1f fails after each drop. | None |
 | Hang or refusal | [4156](../bugs/4156-after-an-upgrade-every-backup-fails.md) | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
-| Hang or refusal | [4273](../bugs/4273-an-upgrade-of-a-quiet-lab-delays-expiry.md) | An upgrade of a quiet lab delays expiry once, by up to `--at-least`. | [4273](../../test/open/4273-an-upgrade-forgets-a-quiet-spell.py) |
-| Hang or refusal | [4216](../bugs/4216-a-lone-node-with-a-bad-manifest-answers-nothing.md) | A lab of one node whose `manifest` is damaged refuses every read for good, though its log is whole and the other manifest is sound. | [4216](../../test/open/4216-a-lone-node-with-a-bad-manifest-answers-nothing.py) |
 | Hang or refusal | [4218](../bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md) | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
 | Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
 | Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | None; a test asserts the present answer |
@@ -147,6 +87,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | K36 | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
 | Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
 | Hang or refusal | K38 | A paged list or an export fails during a drop, and must be begun again (old promise E12). | None; a test asserts the present answer |
+| Hang or refusal | [4594](../bugs/4594-a-finished-restores-hold-comes-back-after-going-back.md) | The hold of a restore that has finished comes back and stops every node's reads, once the lab has gone back a release and forward again. | [4594](../../test/open/long/4594-a-finished-restores-hold-comes-back-after-going-back.py) |
+| Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
 | Other | [3013](../bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md) | The manual says to read a proof before sending it, and nothing shows what is in one. | [3013](../../test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
 | Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
@@ -218,9 +160,17 @@ These come from testers who read the code at de97a1f, and had no time to try the
   A retraction with `--at` may change a conclusion's numbers and not its `version`. When a run's first reporter retracts, a later copy may reopen the finding.
   A chain of conclusions by an agent with two keys looks quadratic.
 - **Copies.** No node knows who has a second copy. Restart a publisher while its keeper is wiped, retired or moved into its zone, and then lose it.
-- **Pagers.** Behind a round-robin proxy, an answer at full coverage that is 5 s old may bring a false fall just after a split.
-- **Retries.** Retry one `default_at` across `upgrade finalize`, a kill, a purge and a clock's correction, with a retraction between. A line with an empty `key` and a
-  run may come back after its retraction.
-- **Clients.** A signal in the middle of a Python stream's event may skip it. A batch's reply that an old nginx cuts is not retried. TLS was not tried under faults.
+- **Clients.** A batch's reply that an old nginx cuts is not retried.
 - **Hosts.** On NFS, `verify` may run on a live node. A node reads its cgroup's limits only once.
 - **Scale.** Labs of 100 nodes with a policy, zones and ephemeral nodes together, links with added delay, and a mixed lab under power cuts.
+
+These come from those who tested the fixes:
+
+- After a power cut in a split, `/v1/standing` once listed 8 findings that had not stood on that node.
+- A lab of one that crashed every few seconds while it was backed up expired nothing. So did the lone `--assume-ready` survivor of a lab of two.
+- A disk that backdated claims have filled gives 507 until the next backup.
+- A restore without `--dir`, through a node that is catching up, may place no hold. A rerun on a held lab skips the check for old releases.
+- `keepIfClosed` depends on young claims, so nodes that mark at different moments may keep different resolves.
+- A finding with over about 130,000 observations with runs overflows the cache by which roots are judged.
+- `next` and `seen_since` differed from the model of counts on joined findings. The model may be out of date.
+- The Go client may keep fields of a half-decoded reply when it tries again.

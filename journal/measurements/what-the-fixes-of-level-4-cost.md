@@ -19,3 +19,7 @@ Without that, damage to the last second before a power cut passed for a torn wri
 The p99 varies more between runs than between commits. Bytes on disk were not measured; no format of a claim changed.
 
 The same runs of e79cfa2d gave 112 µs of CPU (111-115) against 102 (102-106), and a median 201 of 6.3 ms (6.3-6.6) against 4.3 (4.1-4.4).
+
+With the new counting rules and the fixes of second copies, 6844574e gave 115 µs (103-123) against 98 (94-102), and a median 201 of 6.4 ms (5.2-12.8) against 4.0 (4.0-4.5).
+Its slowest run waited 32 s for the host's cores, where the other five waited 4 s at most. Its other two took 13% and 5% more CPU than the run before each, which is about what the second flush
+already cost. So these runs show no further cost, and cannot rule out a few per cent.

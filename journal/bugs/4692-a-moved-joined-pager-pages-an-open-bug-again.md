@@ -1,0 +1,9 @@
+# 4692. A moved joined pager pages an open bug again
+
+Found by a model that tried to break this release's fixes. A long-resolved finding was linked to the bug, and one more agent saw it, while the pager was away.
+
+**Cause.** It is the cost of [4242](4242-a-moved-joined-pager-misses-a-regression.md)'s fix, which stays since that missed a page.
+
+**Not fixed yet.** Left to try: have events give the time of the oldest open sighting's code, so that the pager can compare a resolve with it.
+
+Its case is in `test/open`.

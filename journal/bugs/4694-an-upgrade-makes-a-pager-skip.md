@@ -1,0 +1,7 @@
+# 4694. An upgrade makes a stopped pager skip
+
+Found by a model that tried to break this release's fixes. The claims at its place had expired.
+
+**Cause.** The new counting rules and the search both change the index, so the upgrade rebuilds it. That is the trigger of [3762](3762-pagers-place-expires.md), whose case shows it.
+
+**Not fixed yet.** Left to try: carry the old index's name, its numbers and what it knows of thinned findings into the new one.
