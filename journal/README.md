@@ -1206,6 +1206,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4678. A dated resolve is swallowed after its retraction](bugs/4678-a-dated-resolve-is-swallowed-after-its-retraction.md)
 - [4690. A late verifier got another finding at each call](bugs/4690-a-late-verifier-gets-another-finding-at-each-call.md)
 - [4691. A finding went to every verifier at once](bugs/4691-a-finding-goes-to-every-verifier-at-once.md)
+- [4692. A moved joined pager pages an open bug again](bugs/4692-a-moved-joined-pager-pages-an-open-bug-again.md)
+- [4693. An upgrade stops a running follower](bugs/4693-an-upgrade-stops-a-running-follower.md)
+- [4694. An upgrade makes a stopped pager skip](bugs/4694-an-upgrade-makes-a-pager-skip.md)
+- [4695. An upgrade makes a stopped pager report a false fall](bugs/4695-an-upgrade-makes-a-pager-report-a-false-fall.md)
 - [4696. A new client got no progress from an old node](bugs/4696-a-new-client-gets-no-progress-from-an-old-node.md)
 - [4697. The page marked a resolved joined bug as back](bugs/4697-the-page-marks-a-resolved-joined-bug-as-back.md)
 - [4820. A line with an empty key comes back after its retraction](bugs/4820-a-line-with-an-empty-key-comes-back.md)
