@@ -27,7 +27,7 @@ func TestAStoppedRestoreHoldsReadsUntilItIsRunAgain(t *testing.T) {
 	b.loseAllUnawares()
 	ctx, stop := context.WithCancel(t.Context())
 	b.atFirst("/v1/restore/frames", stop)
-	if r, err := b.sound().Restore(ctx, b.node, backup.RestoreOptions{Progress: noProgress}); err == nil || !r.Held {
+	if r, err := b.sound().Restore(ctx, b.node, backup.RestoreOptions{Latest: true, Progress: noProgress}); err == nil || !r.Held {
 		t.Fatalf("it restored %+v: %v", r, err)
 	}
 	b.restartAfter(func() {})
@@ -36,7 +36,7 @@ func TestAStoppedRestoreHoldsReadsUntilItIsRunAgain(t *testing.T) {
 	}
 	_, err := b.sound().Forget(t.Context(), time.Now())
 	must(t, err)
-	if r := b.restore(b.sound(), false); r.Held || b.holdsReads() {
+	if r := b.restore(b.sound(), true); r.Held || b.holdsReads() {
 		t.Errorf("reads still wait, and it restored %+v", r)
 	}
 }
@@ -54,6 +54,11 @@ func TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder(t *testing.T) {
 	}
 	if r := b.restore(b.sound(), true); !r.Whole || !r.Held || !b.holdsReads() {
 		t.Errorf("reads are answered, and it restored %+v", r)
+	}
+	_, err := b.sound().Forget(t.Context(), time.Now())
+	must(t, err)
+	if r := b.restore(b.sound(), false); !r.Held || !b.holdsReads() {
+		t.Errorf("after a forget reads are answered, and it restored %+v", r)
 	}
 }
 

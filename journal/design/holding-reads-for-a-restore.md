@@ -21,7 +21,7 @@ Before its first new claim, a restore places a *hold*, and waits up to 3 s for e
 It needs the operator's token, or any agent could stop the lab. A restore with nothing to bring places none, and needs none.
 
 No time ends a hold. Each node saves the latest 16 in its manifest, one for each backup's name, and a pull begins with word of them all. So a node that was away takes the hold before the first claim, and its end after the last. The trees tell only of those that are open or have just ended.
-Holds are ordered, and all nodes forget the earliest, so a node that returns with a forgotten one places it on nobody. A folder's name is that of its newest snapshot (4592), and an export's is its time.
+Holds are ordered, and all nodes forget the earliest, so a node that returns with a forgotten one places it on nobody. A folder's name is that of the oldest snapshot that is read (4592, 4710, 4711), and an export's is its time.
 
 The hold alone still paged all ten bugs of the case. A watch is a position in the log, so once it was let go it went through the restored claims one by one. So a node notes which stretch of its log came during a hold.
 At first a watch leapt over that, and told only the difference between its ends. That missed a live bug which was resolved and regressed meanwhile (4151). Then it passed over a finding whose claims were all older than the hold, which missed one that a heal brought meanwhile (4271).

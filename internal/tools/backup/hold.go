@@ -110,10 +110,11 @@ func (h *hold) release(ctx context.Context) (held bool, err error) {
 			return false, nil
 		} else if err != nil {
 			return h.placed, err
+		} else if !reply.Held {
+			return false, nil
 		}
-		held = reply.Held
 	}
-	return held, nil
+	return true, nil
 }
 
 // answersReads reports whether the node does, and so has no earlier try's hold to end.

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"tallowreach.example/echomem/client"
@@ -31,6 +33,18 @@ func TestNoClaimIsRestoredWhileARunningNodeWouldIgnoreTheHold(t *testing.T) {
 		}
 		if err := h.place(t.Context(), 1, 2); (err != nil) != c.refused || h.placed == c.refused {
 			t.Errorf("beside a node that is %s: %v", name, err)
+		}
+	}
+}
+
+func TestARestoreOfAFolderEndsTheHoldsFromBeforeAnyNumberOfRuns(t *testing.T) {
+	var files []string
+	for i := range 100 {
+		files = append(files, fmt.Sprintf("%s/%010d-%016x", snapshots, i+1, i))
+	}
+	for _, latest := range []bool{false, true} {
+		if earlier := holdNames(files[:2], latest)[0]; !slices.Contains(holdNames(files, false), earlier) {
+			t.Errorf("it leaves %s", earlier)
 		}
 	}
 }
