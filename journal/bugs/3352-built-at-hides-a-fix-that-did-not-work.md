@@ -21,3 +21,5 @@ time still hides a crash of its fix, which looks just like one of the commit bef
 See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestMCPDatesAResolveByItsFix`.
+
+What is left is 3352c, whose case is `test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py`.
