@@ -95,7 +95,7 @@ func (w *writer) planPiece(p *plan, b *batch, piece *piece) error {
 		if i+prefetchDistance < len(piece.open) {
 			w.prefetch(piece.open[i+prefetchDistance])
 		}
-		c.source, c.copy = o.Source, o.Source != 0 || o.Copy || c.ID.Clock() < o.CopyBefore
+		c.source, c.copy = o.Source, o.Source != 0 || o.Copy
 		if orphan, err := w.enter(p, c, o.Admit); err != nil {
 			return err
 		} else if orphan {

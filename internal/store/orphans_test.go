@@ -92,17 +92,3 @@ func TestAnOldCopyWhoseParentComesIsAcceptedOnlyIfThePolicyKeepsIt(t *testing.T)
 		w.equal("pending", s.Stats().Pending, uint64(0))
 	}
 }
-
-func TestABlockFromBeforeCopyBeforeIsAMereCopy(t *testing.T) {
-	w := newWorld(t, 1, 4)
-	s, claims := w.open(disktest.New()), w.orphans(2)
-	for range 2 { // the second finds them in the pool
-		_, err := s.Ingest(blocksOf(claims...), IngestOptions{CopyBefore: claims[1].id.Clock()})
-		must(t, err)
-		for i, m := range claims {
-			cached, err := s.hasCachedCopy(&m.id)
-			must(t, err)
-			w.equal("a copy", cached, i == 0)
-		}
-	}
-}
