@@ -4,6 +4,7 @@ Found by a model that tested from outside. 3555 and 3556 remained after a refuse
 
 **Cause.** Any new line made all later ones in its finding new, in any file.
 
-**Fix.** Only a new retraction does, and only in its own file. A file whose first keyed lines were not made goes by its time of change. A retraction that is refused at each import still has that effect.
+**Fix.** That holds only within one file. It was checked on real processes, and has no Go test.
 
-**Test.** `TestASecondImportKnowsItsFileWhateverTheFirstLines`.
+**Still open** for a line that is refused at each import. To renew lines only after a new retraction mended that, but bred 4730 and 4731, and was undone.
+Left to try: publish a new line first, and renew the later ones only if the node took it.

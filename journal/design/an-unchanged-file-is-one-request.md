@@ -17,7 +17,7 @@ A JSON line with no time was a new claim at each import. A key kept a retracted 
 | Send each line again with the date of its earlier claim | Chosen for observations and derivations, which are then retries with a true status. The rest are skipped (4671). |
 
 A line that is keyed by its place shows that the file was imported, and when. Other lines are matched by all that they say, among the agent's claims since then.
-After a new retraction, the later lines in its finding are new too (4675). A test imports 200 random files again and again, with other claims between, and no count changes.
+Once a line is new, so are the file's later ones in its finding (4675, 4730). A test imports 200 random files again and again, with other claims between, and no count changes.
 
 ## Cost
 
