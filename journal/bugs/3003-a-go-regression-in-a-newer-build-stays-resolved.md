@@ -16,8 +16,8 @@ instead of its `at`." (docs/reference/counting.md). docs/import.md excuses only 
 **Cause:** crashlog/run.go, run, hashes only the stack, so both logs have one run; counting dates a run by its first report, whatever built_at says;
 and cmd/echomem/import.go, publishFiles, prints no word of a claim that changed nothing.
 
-**Fix.** The import records a panic's line numbers and the line before it. If those differ from every report of that run in the lab, and the code is
-no older than the resolve, it gives the panic a second run. A log in which neither differs, or with no `--built-at`, is still a copy.
+**Fix.** The import records the line numbers in a panic's frames. If those differ from every report of that run in the lab, and the code is no older than the resolve,
+it gives the panic a second run. One with the same lines (4734), or with no `--built-at`, is still a copy.
 See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestScripts/import-rerun`.

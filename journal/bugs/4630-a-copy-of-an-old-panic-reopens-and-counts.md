@@ -4,6 +4,6 @@ Found by a model that tested from outside, in the fix of [3003](3003-a-go-regres
 
 **Cause.** Any other line before the panic passed for proof of another run.
 
-**Fix.** That line counts only if it is the same but for its numbers.
+**Fix.** That line is no longer compared. Comparing only its numbers was not enough (4732).
 
 **Test.** `TestScripts/import-rerun`.

@@ -17,11 +17,11 @@ An open threshold counted nodes from before the resolve (3000). The figures belo
 
 ## A panic that prints alike
 
-`--built-at` cannot tell a new log from an old one, since importers give their own checkout's time. The log often can: the line numbers in its frames, and the program's line before the panic.
+`--built-at` cannot tell a new log from an old one, since importers give their own checkout's time. The log often can: the line numbers in its frames.
 They cannot be in the run, since an excerpt would then count anew, and so would every log of an earlier release. So the import records them in its evidence, and compares them with the finding's claims.
 If every claim of that run differs, and the code is no older than the resolve, the panic gets a second run, named by the first and the resolve's time.
 
-Whatever cannot be compared is taken for the same log. At first any other line before was proof, so a copy under a heading counted (4630). Now only its numbers may differ.
+Whatever cannot be compared is taken for the same log. The program's line before the panic was compared too. But a copy under a heading then counted (4630), even when only its numbers might differ (4732).
 The whole file's hash was no use alone, since a log grows. A node that lacks the resolve gives no second run, and only importing again mends that (4632).
 The model has no such details, so this rule was not scored.
 

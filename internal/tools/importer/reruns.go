@@ -20,23 +20,23 @@ import (
 // code is no older than the resolve, and its setting shows that it is none of the lab's reports of that run. It then has a second run,
 // which all such reruns share until the next resolve. So they reopen the finding, and count once.
 
-// settingScheme starts the URI of the evidence that has a log's hash. The run, the lines and the hashes of the line before follow.
+// settingScheme starts the URI of the evidence that has a log's hash. The run and the lines follow.
 const settingScheme = "setting:"
 
 func settingURI(fault *crashlog.Fault) string {
 	if fault.Setting == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s%x/%s/%s/%s", settingScheme, fault.LastRun, strings.Join(fault.Setting.Lines, ","), fault.Setting.Before, fault.Setting.Shape)
+	return fmt.Sprintf("%s%x/%s", settingScheme, fault.LastRun, strings.Join(fault.Setting.Lines, ","))
 }
 
 // settingIn returns the run and the setting that some evidence gives, and the hash of their log. The run is "" if it gives none.
 func settingIn(evidence []client.Evidence) (run string, setting crashlog.Setting, log string) {
 	for _, e := range evidence {
 		text, found := strings.CutPrefix(e.URI, settingScheme)
-		if parts := strings.Split(text, "/"); found && len(parts) == 4 {
+		if parts := strings.Split(text, "/"); found && len(parts) == 2 {
 			lines := strings.FieldsFunc(parts[1], func(r rune) bool { return r == ',' })
-			return "sha256:" + parts[0], crashlog.Setting{Lines: lines, Before: parts[2], Shape: parts[3]}, e.SHA256
+			return "sha256:" + parts[0], crashlog.Setting{Lines: lines}, e.SHA256
 		}
 	}
 	return "", setting, ""

@@ -48,8 +48,6 @@ type report struct {
 	fatal bool
 	// before is the program's last line before a report of UBSan.
 	before string
-	// lineBefore is the same for a report with no process id. It is no part of the run.
-	lineBefore string
 
 	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
 	stacks []stack

@@ -1,8 +1,6 @@
 package crashlog
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -11,8 +9,6 @@ import (
 // A Setting is what may tell apart two reports with one run, which name no process. It is no part of the run, since a copy may lack it.
 type Setting struct {
 	Lines []string // the line numbers in its frames
-	// Before is a hash of the program's last line before it, and Shape one of that line without its numbers. Both are "" if there is none.
-	Before, Shape string
 }
 
 var (
@@ -28,11 +24,10 @@ func SettingIn(text string) (s Setting) {
 	return s
 }
 
-// Differs reports whether two settings disagree in something that both have. A line before counts only if just its
-// numbers differ, as a date does, since a copy may have a heading or a prefix in that place.
+// Differs reports whether two settings disagree in something that both have.
 func (s Setting) Differs(other Setting) bool {
 	both := min(len(s.Lines), len(other.Lines))
-	return !slices.Equal(s.Lines[:both], other.Lines[:both]) || s.Shape == other.Shape && s.Before != other.Before
+	return !slices.Equal(s.Lines[:both], other.Lines[:both])
 }
 
 // noteSetting gives a fault that of its last report.
@@ -43,11 +38,4 @@ func (f *Fault) noteSetting(cache *frameCache) {
 		return
 	}
 	f.Setting = new(SettingIn(r.text(cache)))
-	hash := func(text string) string {
-		sum := sha256.Sum256(append(f.LastRun[:], text...))
-		return hex.EncodeToString(sum[:2]) // too little to confirm a guess at the line
-	}
-	if r.lineBefore != "" {
-		f.Setting.Before, f.Setting.Shape = hash(r.lineBefore), hash(number().ReplaceAllString(r.lineBefore, "0"))
-	}
 }

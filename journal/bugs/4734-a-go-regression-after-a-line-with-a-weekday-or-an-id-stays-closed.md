@@ -1,0 +1,9 @@
+# 4734. A Go regression at the same lines stays closed
+
+Found by a model that tested from outside. It is the rest of [3003](3003-a-go-regression-in-a-newer-build-stays-resolved.md). A panic comes back in a later build with the same frames and line numbers, as after a revert. Its finding stays closed unless it has a `--run`.
+
+**Cause.** Only the program's own output tells that log from the old one.
+
+**Not fixed yet.** Two rules compared the line before the panic, and both made copies count (4630, 4732). Left to try: read a whole date from that output, and hold it against the resolve.
+
+Its case is `test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py`.
