@@ -1,8 +1,8 @@
-"""Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab, and nothing has said so.
+"""Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab.
 
 Steps: a lab of three has an ephemeral slot. Three new permanent nodes are enrolled, and the first three are drained and retired,
 one at a time. A new machine then runs a fresh copy of the slot's bundle with `--peer`.
-Right: it publishes and reads. Or a command has warned that the bundle must be made again.
+Right: it publishes and reads.
 Promise: "A new machine takes a fresh copy of a bundle that is not in use, and runs `echomem serve --dir BUNDLE --peer ITS_ADDRESS`.
 It publishes at once, and reads when it has caught up." (docs/operations.md, which sets no limit to a bundle's life)
 Cause: a bundle has only the addresses of the day of its enrolment, `serve` takes no other, and the lab knows only the slot's last
@@ -20,7 +20,7 @@ from coverage_probe import *
 async def main(scratch: Path) -> str:
     with make(scratch, 3) as lab:
         await lab.up()
-        old, said = list(lab.nodes), ""
+        old = list(lab.nodes)
         spot = await enrol(lab, old[0], "spot", "127.0.1.20", 7600, "--ephemeral")
         shutil.copytree(spot.dir, scratch / "bundle")
         await lab.up()
@@ -32,10 +32,8 @@ async def main(scratch: Path) -> str:
         await covering(lab.nodes, 6)
         for node in old[CONTROL:]:
             await step(node, "drain", "--dir", node.dir, "--timeout", "20s")
-            said += await step(new[0], "retire", node.name, "--authority", lab.root / "authority.key")
+            await step(new[0], "retire", node.name, "--authority", lab.root / "authority.key")
             node.kill(signal.SIGTERM)
-        if re.search("ephemeral|bundle", said):
-            return "retire warned of it"
         shutil.rmtree(spot.dir)
         shutil.copytree(scratch / "bundle", spot.dir)
         setting(spot, "peer", "127.0.1.21:7601")
