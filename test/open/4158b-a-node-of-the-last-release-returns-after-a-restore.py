@@ -79,7 +79,9 @@ def pages(pager):
 
 
 async def main(scratch: Path) -> str:
-    with Lab(scratch, 3, binary=os.environ["ECHOMEM_BEFORE"]) as lab:
+    with Lab(
+        scratch, 3, "--hosts", "127.0.1.1,127.0.1.2,127.0.1.3", binary=os.environ["ECHOMEM_BEFORE"]
+    ) as lab:
         await lab.up()
         a, b, c = lab.nodes
         async with Pager(scratch, "--open") as pager:
