@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 91 open bugs, worst kind first, and 66 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 92 open bugs, worst kind first, and 68 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -42,7 +42,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [3265b](../bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md) | A resolve from a fast clock hides a later crash that gives `built_at`. | [3265b](../../test/open/3265b-a-resolve-from-a-fast-clock-hides-a-new-build.py) |
 | Wrong answer | [4598](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | As 4219, in a mixed lab: one blank node of de97a1f lets a machine on an old image end the wait for a restore, on the upgraded nodes too. | [4598](../../test/open/long/4598-one-old-blank-node-lets-an-old-image-end-the-wait.py) |
 | Wrong answer | [4656](../bugs/4656-a-second-upgrade-brings-dropped-claims-back.md) | Upgrading, going back and upgrading again brings dropped claims back on every node, if one store once had damage (3309b again). | [4656](../../test/open/4656-a-second-upgrade-brings-dropped-claims-back.py) |
-| Wrong answer | [3352c](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A resolve with no `--at` hides a crash whose `--built-at` is the fix's. | None |
+| Wrong answer | [3352c](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A resolve with no `--at` hides a crash whose `--built-at` is the fix's. | [3352c](../../test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py) |
 | Wrong answer | [3555b](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | A file with no plain observation, whose date is over 5 s ahead, is new at each import, and can bring back a retracted resolve. | None |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | None |
 | Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound, though it has lost whole records from its end. | [651](../../test/open/651-verify-passes-a-short-store-that-0.2.0-collected.py) |
@@ -99,6 +99,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | [1034](../bugs/1034-years-of-records.md) | Records are never dropped, and each change costs time in proportion to them: 110 ms at 208,000, with about 1 KB of memory each. Each new ephemeral machine adds one. | None |
 | Other | [1944](../bugs/1944-some-scenarios-fail-on-a-few-seeds.md), [818](../bugs/818-overload-tests-fail-on-some-seeds.md) | `ALabWhoseQueuesAreInItsSockets` fails on about one seed in 30, and the overload scenarios on a few in 100. | [1944](../../test/open/long/1944-some-scenarios-fail-on-a-few-seeds.py), [818](../../test/open/long/818-overload-tests-fail-on-some-seeds.py) |
 | Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | None |
+| Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
 | Test | K44 | `TestReadersLetAllElseRunAfterASlice` (1 in 400) got a sleep, `TestABackupCostsWhatIsNewAndChangesNoFile` now leaves out dictionaries, and `TestMemoryForEachOrphan` skips under the race detector. | None |
