@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 92 open bugs, worst kind first, and 68 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 95 open bugs, worst kind first, and 85 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -13,6 +13,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of a 201 there, and the claim goes with that zone. | [1470](../../test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py) |
 | Loss | [K6](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two disks of three are wiped, an export to a pipe or a new name succeeds without the claims that only they held. | [K6](../../test/open/K6-an-export-succeeds-without-lost-claims.py) |
 | Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if its node is away at the cut, and the backup's node has restarted. | [K7](../../test/open/K7-a-backdated-claim-of-an-absent-node-misses-every-backup.py) |
+| Loss | [4712](../bugs/4712-another-folder-ends-the-wait-for-a-backup.md) | With no fault, a backup into a second folder, or a restore that brings nothing, lets backdated claims expire before the archive has them. | [4712](../../test/open/4712-a-second-folder-or-a-restore-ends-the-wait-for-a-backup.py) |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a dictionary after they have expired. | [1522](../../test/open/1522-shared-text-outlasts-its-claims.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
@@ -43,15 +44,17 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [4598](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | As 4219, in a mixed lab: one blank node of de97a1f lets a machine on an old image end the wait for a restore, on the upgraded nodes too. | [4598](../../test/open/long/4598-one-old-blank-node-lets-an-old-image-end-the-wait.py) |
 | Wrong answer | [4656](../bugs/4656-a-second-upgrade-brings-dropped-claims-back.md) | Upgrading, going back and upgrading again brings dropped claims back on every node, if one store once had damage (3309b again). | [4656](../../test/open/4656-a-second-upgrade-brings-dropped-claims-back.py) |
 | Wrong answer | [3352c](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A resolve with no `--at` hides a crash whose `--built-at` is the fix's. | [3352c](../../test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py) |
-| Wrong answer | [3555b](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | A file with no plain observation, whose date is over 5 s ahead, is new at each import, and can bring back a retracted resolve. | None |
+| Wrong answer | [3555b](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | A file with no plain observation, whose date is over 5 s ahead, is new at each import, and can bring back a retracted resolve. | [3555b](../../test/open/3555b-a-file-that-is-dated-ahead-brings-back-a-resolve.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | None |
 | Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound, though it has lost whole records from its end. | [651](../../test/open/651-verify-passes-a-short-store-that-0.2.0-collected.py) |
-| Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | None |
-| Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | None |
+| Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
+| Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | [4158b](../../test/open/4158b-a-node-of-the-last-release-returns-after-a-restore.py) |
 | Wrong answer | [4217b](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | In a lab of two releases in which most nodes have rebooted, `connected` can count a rolled-back node. | None |
-| Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | None |
+| Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | [4245b](../../test/open/4245b-an-old-commands-copy-of-a-renamed-panic-counts.py) |
+| Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
+| Wrong answer | [4675b](../bugs/4675-one-new-line-makes-a-file-new.md) | A file has a refused line and then a resolve. Importing it again closes a regression. | [4675b](../../test/open/4675b-a-refused-line-makes-a-resolve-new.py) |
 | Page | [3564](../bugs/3564-follower-stops-when-its-last-claim-expires.md) | If the claims at a follower's place expire and the index is then rebuilt, it stops. | [3564](../../test/open/3564-a-follower-stops-after-a-drop-and-a-rebuild.py) |
-| Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | None |
+| Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | [3762](../../test/open/3762-a-pager-skips-after-a-drop-and-a-rebuild.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
@@ -62,7 +65,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3156](../bugs/3156-wait-ready-never-returns-for-a-node-with-tls.md) | Once a node serves its API over TLS, as the manual tells, `wait_ready` loops for ever in silence, and with it `upgrade_nodes`. | [3156](../../test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py) |
-| Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab, and nothing has said so. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
+| Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
 | Hang or refusal | [3566](../bugs/3566-a-frozen-node-holds-a-call-for-minutes.md) | A call to a frozen node takes 90 s in Python, and 2 to 4 minutes in a command, where the manual gives 60 s and 15 s of retries. | [3566](../../test/open/long/3566-a-frozen-node-holds-a-call-for-minutes.py) |
 | Hang or refusal | [3567](../bugs/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.md) | MCP's `report` gives no answer for as long as its node cannot judge a publish, where `observe` says to try again after 15 s. | [3567](../../test/open/long/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.py) |
 | Hang or refusal | [3568](../bugs/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.md) | On an ephemeral node, a hiccup of the permanent ones makes `import` end with 1, as for bad input, and MCP say that nothing was published. | [3568](../../test/open/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.py) |
@@ -71,32 +74,32 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [4156](../bugs/4156-after-an-upgrade-every-backup-fails.md) | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
 | Hang or refusal | [4218](../bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md) | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
 | Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
-| Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | None; a test asserts the present answer |
-| Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | None; a test asserts the present answer |
+| Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | [513](../../test/open/513-a-reboot-with-one-of-three-dead-stops-reads.py) |
+| Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | [1020](../../test/open/1020-a-crash-and-a-new-address-leave-a-node-uncovered.py) |
 | Hang or refusal | [005](../bugs/005-a-node-that-stayed-behind.md) | A restarted node whose marking takes longer than the step and the grace is never ready. Two of its sightings had no known cause. | [005](../../test/open/long/005-starved-node-stays-a-cut-behind.py) |
-| Hang or refusal | K27 | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | None; a test asserts the present answer |
-| Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | None |
+| Hang or refusal | K27 | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | [K27](../../test/open/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.py) |
+| Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | [1303](../../test/open/long/1303-a-node-that-falls-far-behind-fills-its-disk.py) |
 | Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | None |
-| Hang or refusal | K30 | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | None |
+| Hang or refusal | K30 | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
 | Hang or refusal | [508](../bugs/508-long-split.md) | The brief's own ten-minute split took 138 s to heal on 1,000 nodes with a quarter of a core each, against 60. Before 0.3.0, 800 nodes with half a core took 57 s, and heals have since become slower. | [508](../../test/open/long/508-long-split.py) |
 | Hang or refusal | K32 | With no fault, a cut during a burst took up to 770 of 1,000 nodes out of service, refused 1,207 reads and delayed claims by 14.5 s, though `docs/expiry.md` says that reads go on. | None |
 | Hang or refusal | [509](../bugs/509-heal-while-collecting.md) | 160 nodes on two cores had 132 digests 63 s after a split of 50 s, and all refused reads. | [509](../../test/open/long/509-heal-while-collecting.py) |
 | Hang or refusal | [2061](../bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md) | A slow disk at the first root made sound nodes stop being ready 51 times, with 7,000 answers of 429 and a p99 of 17 s. The cause is unknown. | [2061](../../test/open/long/2061-a-slow-root-slows-a-crowded-lab.py) |
 | Hang or refusal | K34 | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | None |
-| Hang or refusal | K35 | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | None; a test asserts the present answer |
+| Hang or refusal | K35 | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | [K35](../../test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py) |
 | Hang or refusal | K36 | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
 | Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
-| Hang or refusal | K38 | A paged list or an export fails during a drop, and must be begun again (old promise E12). | None; a test asserts the present answer |
+| Hang or refusal | K38 | A paged list or an export fails during a drop, and must be begun again (old promise E12). | [K38](../../test/open/K38-a-drop-ends-a-paged-list.py) |
 | Hang or refusal | [4594](../bugs/4594-a-finished-restores-hold-comes-back-after-going-back.md) | The hold of a restore that has finished comes back and stops every node's reads, once the lab has gone back a release and forward again. | [4594](../../test/open/long/4594-a-finished-restores-hold-comes-back-after-going-back.py) |
 | Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
 | Other | [3013](../bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md) | The manual says to read a proof before sending it, and nothing shows what is in one. | [3013](../../test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
 | Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
-| Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | None |
+| Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
 | Other | [006](../bugs/006-heal-and-overload-got-worse.md), [1120](../bugs/1120-a-crowded-lab-stores-half-in-an-overload.md) | A crowded lab at ten times its capacity stores 64 to 91% of it, and refuses some quiet publishes. In 006's case it stores about half of what 0.2.0 did. | [006](../../test/open/long/006-heal-and-overload-are-worse-than-the-release.py), [1120](../../test/open/long/1120-a-crowded-lab-stores-half-in-an-overload.py) |
 | Other | K37 | An overload can refuse reads at its onset or in batches, and a node that falls behind stays behind until the load falls. | None |
 | Other | [1121](../bugs/1121-a-quiet-publish-waits-on-full-cores.md) | Where a flood fills every core, a quiet publish takes 0.6 s at p99, and a chain 4 s. | [1121](../../test/open/long/1121-a-quiet-publish-waits-on-full-cores.py) |
-| Other | [1034](../bugs/1034-years-of-records.md) | Records are never dropped, and each change costs time in proportion to them: 110 ms at 208,000, with about 1 KB of memory each. Each new ephemeral machine adds one. | None |
+| Other | [1034](../bugs/1034-years-of-records.md) | Records are never dropped, and each change costs time in proportion to them: 110 ms at 208,000, with about 1 KB of memory each. Each new ephemeral machine adds one. | [1034](../../test/open/1034-records-are-never-dropped.py) |
 | Other | [1944](../bugs/1944-some-scenarios-fail-on-a-few-seeds.md), [818](../bugs/818-overload-tests-fail-on-some-seeds.md) | `ALabWhoseQueuesAreInItsSockets` fails on about one seed in 30, and the overload scenarios on a few in 100. | [1944](../../test/open/long/1944-some-scenarios-fail-on-a-few-seeds.py), [818](../../test/open/long/818-overload-tests-fail-on-some-seeds.py) |
 | Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | None |
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
