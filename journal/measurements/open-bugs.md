@@ -104,6 +104,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | None |
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
+| Test | K47b | `TestProceduresUnderLoad -long`, which CI does not run, fails on 410s that a refilled node now gives to older requests. `test/outsider` saw one too. Neither is traced. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
 | Test | K44 | `TestReadersLetAllElseRunAfterASlice` (1 in 400) got a sleep, `TestABackupCostsWhatIsNewAndChangesNoFile` now leaves out dictionaries, and `TestMemoryForEachOrphan` skips under the race detector. | None |
 | Loose check | K45 | `copiesStay` still excuses the loss, with one disk, of a pending claim that had two copies and is older than the horizon. That rule went with 913's fix, so this checker would not see that loss return. The second checker would. | None |
@@ -178,3 +179,5 @@ These come from those who tested the fixes:
 - A finding with over about 130,000 observations with runs overflows the cache by which roots are judged.
 - `next` and `seen_since` differed from the model of counts on joined findings. The model may be out of date.
 - The Go client may keep fields of a half-decoded reply when it tries again.
+- `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
+- `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. It has not repeated, and its cause is not known.
