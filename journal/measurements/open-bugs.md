@@ -180,4 +180,4 @@ These come from those who tested the fixes:
 - `next` and `seen_since` differed from the model of counts on joined findings. The model may be out of date.
 - The Go client may keep fields of a half-decoded reply when it tries again.
 - `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
-- `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. It has not repeated, and its cause is not known.
+- `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. 3f450bef then took random names out of an order, and 300 runs have since given one trace.
