@@ -5,7 +5,7 @@ A second model, which wrote none of them either, did the same from 7163c0f5 to c
 
 ## Objections that stand
 
-- **The open part of [4711](../bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md) has no case at c7432cee.** `AStoppedRestoreHoldsReadsUntilItIsRunAgain` now restores only with `--latest`, since a whole folder's hold outlasts a forget. That is fair only while a case shows the rest. 32b2b883 deleted the case and gave no reason, and the known issues do not name the bug.
+- **The open part of [4711](../bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md) has no case at c7432cee.** `AStoppedRestoreHoldsReadsUntilItIsRunAgain` now restores only with `--latest`, since a whole folder's hold outlasts a forget. That is fair only while a case shows the rest. 32b2b883 deleted the case and gave no reason, and the known issues do not name the bug. The case has since been put back, and listed.
 - **The checker's `epochOf` excuses too much below feature level 4.** Copies and derivations between make no difference there, yet they end an epoch. It should go by roots alone while only the former rules can apply. We found no test that gives the checker a policy below level 4.
 - **The fix of [4713](../bugs/4713-an-old-imported-block-is-never-copied-again.md) has no test.** `ABlockFromBeforeCopyBeforeIsAMereCopy` asserted that bug and rightly went, but nothing asserts the opposite.
 

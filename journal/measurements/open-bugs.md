@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 95 open bugs, worst kind first, and 85 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 99 open bugs, worst kind first, and 86 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -14,9 +14,11 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [K6](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two disks of three are wiped, an export to a pipe or a new name succeeds without the claims that only they held. | [K6](../../test/open/K6-an-export-succeeds-without-lost-claims.py) |
 | Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if its node is away at the cut, and the backup's node has restarted. | [K7](../../test/open/K7-a-backdated-claim-of-an-absent-node-misses-every-backup.py) |
 | Loss | [4712](../bugs/4712-another-folder-ends-the-wait-for-a-backup.md) | With no fault, a backup into a second folder, or a restore that brings nothing, lets backdated claims expire before the archive has them. | [4712](../../test/open/4712-a-second-folder-or-a-restore-ends-the-wait-for-a-backup.py) |
+| Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | None |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a dictionary after they have expired. | [1522](../../test/open/1522-shared-text-outlasts-its-claims.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
+| Hole | [4221b](../bugs/4221-an-agents-key-makes-up-for-a-lost-withholding.md) | Two earlier records that a node never had can hide that it has lost a withholding. | None |
 | Wrong answer | [3005](../bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md) | A crash in or beneath a C++ lambda that a library calls becomes another finding when a line is added above it. | [3005](../../test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
@@ -61,6 +63,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
 | Page | [409](../bugs/409-open-pager-pages-with-no-rise.md) | A pager pages an open bug a second time, after a resolve that closed nothing and one more sighting. | [409](../../test/open/409-a-resolve-that-closed-nothing-pages-again.py) |
 | Page | [4692](../bugs/4692-a-moved-joined-pager-pages-an-open-bug-again.md) | A joined pager that is moved pages a bug again though it never fell, if a long-resolved finding was linked to it and one more agent saw it. | [4692](../../test/open/4692-a-moved-joined-pager-pages-an-open-bug-again.py) |
+| Page | [4271b](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses a bug that a heal brings during a restore, if it is resolved and dated within the restore's span. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
@@ -92,6 +95,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | K38 | A paged list or an export fails during a drop, and must be begun again (old promise E12). | [K38](../../test/open/K38-a-drop-ends-a-paged-list.py) |
 | Hang or refusal | [4594](../bugs/4594-a-finished-restores-hold-comes-back-after-going-back.md) | The hold of a restore that has finished comes back and stops every node's reads, once the lab has gone back a release and forward again. | [4594](../../test/open/long/4594-a-finished-restores-hold-comes-back-after-going-back.py) |
 | Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
+| Hang or refusal | [4711](../bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md) | Once a forget has deleted what a killed restore read, no restore ends its hold, and reads wait for `restore --abandon`. | [4711](../../test/open/long/4711-a-folder-that-moves-on-never-ends-its-hold.py) |
 | Other | [3013](../bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md) | The manual says to read a proof before sending it, and nothing shows what is in one. | [3013](../../test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
 | Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
