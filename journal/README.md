@@ -1188,6 +1188,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4630. A copy of an old panic reopens and counts](bugs/4630-a-copy-of-an-old-panic-reopens-and-counts.md)
 - [4631. An import that is run again brings back a withdrawn panic](bugs/4631-an-import-run-again-brings-back-a-withdrawn-panic.md)
 - [4632. A Go regression stays closed if its import misses the resolve](bugs/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.md)
+- [4633. A watch stalls after a split on a hot finding](bugs/4633-a-watch-stalls-after-a-split-on-a-hot-finding.md)
 - [4650. Fixed bugs push out open ones](bugs/4650-fixed-bugs-push-out-open-ones.md)
 - [4651. A spell brings expired claims back](bugs/4651-a-spell-brings-expired-claims-back.md)
 - [4652. A slow majority forgets its dates](bugs/4652-a-slow-majority-forgets-its-dates.md)
@@ -1212,9 +1213,19 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4695. An upgrade makes a stopped pager report a false fall](bugs/4695-an-upgrade-makes-a-pager-report-a-false-fall.md)
 - [4696. A new client got no progress from an old node](bugs/4696-a-new-client-gets-no-progress-from-an-old-node.md)
 - [4697. The page marked a resolved joined bug as back](bugs/4697-the-page-marks-a-resolved-joined-bug-as-back.md)
+- [4710. A second run after a forget serves half a restore](bugs/4710-a-rerun-after-a-forget-serves-half-a-restore.md)
+- [4711. A folder that moves on never ends its hold](bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md)
+- [4712. Another folder, or a restore, ends the wait for a backup](bugs/4712-another-folder-ends-the-wait-for-a-backup.md)
+- [4713. An old imported block is never copied again](bugs/4713-an-old-imported-block-is-never-copied-again.md)
+- [4730. A second import closes the file's own regression](bugs/4730-a-second-import-closes-its-own-regression.md)
+- [4731. A new file's resolve is skipped](bugs/4731-a-new-files-resolve-is-skipped.md)
+- [4732. A copy under another ticket's number reopens](bugs/4732-a-copy-under-another-tickets-number-reopens.md)
+- [4733. A waiter that has left delays a finding](bugs/4733-a-waiter-that-left-delays-a-finding.md)
+- [4734. A Go regression at the same lines stays closed](bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md)
 - [4820. A line with an empty key comes back after its retraction](bugs/4820-a-line-with-an-empty-key-comes-back.md)
 - [4840. A log file that is put back is ignored](bugs/4840-a-log-file-that-is-put-back-is-ignored.md)
 - [4920. A test completed a token by chance](bugs/4920-a-test-completed-a-token-by-chance.md)
+- [4921. A disk that was declared sound was not counted](bugs/4921-a-declared-disk-is-not-counted.md)
 
 ### Reviews and whole-lab checks
 
