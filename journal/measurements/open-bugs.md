@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 99 open bugs, worst kind first, and 86 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 99 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -47,7 +47,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [4656](../bugs/4656-a-second-upgrade-brings-dropped-claims-back.md) | Upgrading, going back and upgrading again brings dropped claims back on every node, if one store once had damage (3309b again). | [4656](../../test/open/4656-a-second-upgrade-brings-dropped-claims-back.py) |
 | Wrong answer | [3352c](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A resolve with no `--at` hides a crash whose `--built-at` is the fix's. | [3352c](../../test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py) |
 | Wrong answer | [3555b](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | A file with no plain observation, whose date is over 5 s ahead, is new at each import, and can bring back a retracted resolve. | [3555b](../../test/open/3555b-a-file-that-is-dated-ahead-brings-back-a-resolve.py) |
-| Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | None |
+| Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
 | Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound, though it has lost whole records from its end. | [651](../../test/open/651-verify-passes-a-short-store-that-0.2.0-collected.py) |
 | Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
 | Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | [4158b](../../test/open/4158b-a-node-of-the-last-release-returns-after-a-restore.py) |
