@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 99 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 100 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -15,6 +15,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if its node is away at the cut, and the backup's node has restarted. | [K7](../../test/open/K7-a-backdated-claim-of-an-absent-node-misses-every-backup.py) |
 | Loss | [4712](../bugs/4712-another-folder-ends-the-wait-for-a-backup.md) | With no fault, a backup into a second folder, or a restore that brings nothing, lets backdated claims expire before the archive has them. | [4712](../../test/open/4712-a-second-folder-or-a-restore-ends-the-wait-for-a-backup.py) |
 | Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | None |
+| Loss | [862b](../bugs/862-old-pending-claim-of-a-node-that-is-down.md) | A pending claim that is already before the horizon when its node goes away has one live copy. | None |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a dictionary after they have expired. | [1522](../../test/open/1522-shared-text-outlasts-its-claims.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
