@@ -30,7 +30,10 @@ func withPipedNode(t *testing.T, test func(*testing.T, *pipedNode), moreAgents .
 		n := &pipedNode{enrolled(t, moreAgents...).openOn(disktest.New()), make(chan net.Conn)}
 		server := &http.Server{Handler: n.server}
 		go func() { _ = server.Serve(n) }()
-		t.Cleanup(func() { _ = server.Close() })
+		t.Cleanup(func() {
+			_ = server.Close()
+			time.Sleep(time.Second) // net/http lingers on a connection whose body is unread, and virtual time ends with the test
+		})
 		test(t, n)
 	})
 }
