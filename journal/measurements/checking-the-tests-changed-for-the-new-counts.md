@@ -3,11 +3,11 @@
 A model that wrote none of the changes read each existing test, checker, oracle, rule, planted bug and script that changed from d8657268 to 7163c0f5, and compared the new rules with the promises of de97a1f. It asked whether the old test was wrong, and whether the new one is as strict. Verdicts come from reading, unless a run is named. No recorded workload was altered, and no fault test's seed or limit. We read the new tests in existing files, but few of the new files.
 A second model, which wrote none of them either, did the same from 7163c0f5 to c7432cee, and judged the checker's `epochOf` again. No limit, timing, workload or seed of a fault test changed there.
 
-## Objections that stand
+## Objections that were met after the review
 
 - **The open part of [4711](../bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md) has no case at c7432cee.** `AStoppedRestoreHoldsReadsUntilItIsRunAgain` now restores only with `--latest`, since a whole folder's hold outlasts a forget. That is fair only while a case shows the rest. 32b2b883 deleted the case and gave no reason, and the known issues do not name the bug. The case has since been put back, and listed.
-- **The checker's `epochOf` excuses too much below feature level 4.** Copies and derivations between make no difference there, yet they end an epoch. It should go by roots alone while only the former rules can apply. We found no test that gives the checker a policy below level 4.
-- **The fix of [4713](../bugs/4713-an-old-imported-block-is-never-copied-again.md) has no test.** `ABlockFromBeforeCopyBeforeIsAMereCopy` asserted that bug and rightly went, but nothing asserts the opposite.
+- **The checker's `epochOf` excuses too much below feature level 4.** Copies and derivations between make no difference there, yet they end an epoch. It should go by roots alone while only the former rules can apply. We found no test that gives the checker a policy below level 4. It now goes by roots there.
+- **The fix of [4713](../bugs/4713-an-old-imported-block-is-never-copied-again.md) has no test.** `ABlockFromBeforeCopyBeforeIsAMereCopy` asserted that bug and rightly went, but nothing asserts the opposite. It now has one.
 
 ## Objections that were met
 
