@@ -88,16 +88,21 @@ func (w *Watch) event(v *query.View, of *effect, outdated bool) (*Event, error) 
 
 // overtaken reports whether a finding that is so at a stage makes news again, through the claims and records that have come since.
 func (w *Watch) overtaken(v *query.View, is *query.Finding, s, newest *query.Stage) (bool, error) {
-	for records := w.at.records; records.Withdrawals != v.SignerTable.Applied(); {
-		next, _ := recordsAfter(v, records.Withdrawals)
+	if err := w.noteLaterRecords(v); err != nil {
+		return false, err
+	}
+	for _, next := range w.ahead {
+		if !next.mayChange(s.Number) {
+			continue
+		}
 		to, err := v.StageBefore(s.Number, max(s.End, next.Claims))
 		if err != nil {
 			return false, err
 		}
-		if news, err := w.newsBetween(v, is, s, &to, v.AsOf(records)); news || err != nil {
+		if news, err := w.newsBetween(v, is, s, &to, v.AsOf(next.before)); news || err != nil {
 			return news, err
 		}
-		s, records = &to, query.RecordsMark{Withdrawals: next.Withdrawals}
+		s = &to
 	}
 	return w.newsBetween(v, is, s, newest, v.SignerTable)
 }

@@ -1,0 +1,13 @@
+# 4923. A watch that was behind fell further behind
+
+Found by `TestExpiryThroughAllFaults`, at 1502c18d. Three watches on one node began 25 s before the load ended, and had not named all that stood 170 s later.
+They had 11 voids to pass, and gave 25 to 45 events a second. On a node whose watches had two, one gave 330.
+
+**Cause.** To tell whether an event is outdated, a watch evaluated its finding twice for each later void or revocation. The rules of level 4 made each evaluation dearer
+([4924](4924-conclusions-are-slower-to-evaluate.md)), and since [4246](4246-a-void-and-a-restart-hide-a-rise-and-fall.md) a restart no longer merges those records into one.
+
+**Fix.** A watch keeps the list of the findings that each later record touches, and evaluates only those again.
+
+**Measured.** On that run's store of 526,000 claims, behind 11 voids, a watch gave 3,623 events in 8.0 s, against 1,612 in 8.6 s before. That is one run of each, side by side on busy cores.
+
+**Test.** `TestAWatchThatIsBehindPaysLittleForVoidsOfOtherFindings`, which failed before.
