@@ -2,6 +2,7 @@ package crashlog
 
 import (
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
@@ -24,10 +25,14 @@ func SettingIn(text string) (s Setting) {
 	return s
 }
 
-// Differs reports whether two settings disagree in something that both have.
+// Differs reports whether two settings disagree in a way that no shortened copy would: one may lack frames, or end within a number.
 func (s Setting) Differs(other Setting) bool {
-	both := min(len(s.Lines), len(other.Lines))
-	return !slices.Equal(s.Lines[:both], other.Lines[:both])
+	last := len(s.Lines) - 1
+	if last < 0 || len(other.Lines) != len(s.Lines) {
+		return false
+	}
+	ours, theirs := s.Lines[last], other.Lines[last]
+	return !slices.Equal(s.Lines[:last], other.Lines[:last]) || !strings.HasPrefix(ours, theirs) && !strings.HasPrefix(theirs, ours)
 }
 
 // noteSetting gives a fault that of its last report.
