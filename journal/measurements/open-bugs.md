@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 100 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 104 open bugs, worst kind first, and 90 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -56,6 +56,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | [4245b](../../test/open/4245b-an-old-commands-copy-of-a-renamed-panic-counts.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
 | Wrong answer | [4675b](../bugs/4675-one-new-line-makes-a-file-new.md) | A file has a refused line and then a resolve. Importing it again closes a regression. | [4675b](../../test/open/4675b-a-refused-line-makes-a-resolve-new.py) |
+| Wrong answer | [4752](../bugs/4752-an-expired-line-makes-a-files-resolve-new.md) | Under a policy, a second import of an unchanged file closes a regression, once the file's lone observation has expired. | [4752](../../test/open/4752-an-expired-line-makes-a-files-resolve-new.py) |
+| Wrong answer | [4750](../bugs/4750-an-older-copy-of-the-folder-ends-a-restores-hold.md) | 4710 remains: a restore from an older copy of the folder ends a killed restore's hold. A fixed bug is open, with exit 0 and no warning. | [4750](../../test/open/4750-an-older-copy-of-the-folder-ends-a-restores-hold.py) |
 | Page | [3564](../bugs/3564-follower-stops-when-its-last-claim-expires.md) | If the claims at a follower's place expire and the index is then rebuilt, it stops. | [3564](../../test/open/3564-a-follower-stops-after-a-drop-and-a-rebuild.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | [3762](../../test/open/3762-a-pager-skips-after-a-drop-and-a-rebuild.py) |
@@ -97,6 +99,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [4594](../bugs/4594-a-finished-restores-hold-comes-back-after-going-back.md) | The hold of a restore that has finished comes back and stops every node's reads, once the lab has gone back a release and forward again. | [4594](../../test/open/long/4594-a-finished-restores-hold-comes-back-after-going-back.py) |
 | Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
 | Hang or refusal | [4711](../bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md) | Once a forget has deleted what a killed restore read, no restore ends its hold, and reads wait for `restore --abandon`. | [4711](../../test/open/long/4711-a-folder-that-moves-on-never-ends-its-hold.py) |
+| Hang or refusal | [4753](../bugs/4753-latest-does-not-end-the-hold-of-a-one-snapshot-folder.md) | A run with --latest leaves the lab held, though it has read all that the killed restore did: the folder has one snapshot. | [4753](../../test/open/4753-latest-does-not-end-the-hold-of-a-one-snapshot-folder.py) |
 | Other | [3013](../bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md) | The manual says to read a proof before sending it, and nothing shows what is in one. | [3013](../../test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
 | Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
@@ -108,6 +111,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | [1944](../bugs/1944-some-scenarios-fail-on-a-few-seeds.md), [818](../bugs/818-overload-tests-fail-on-some-seeds.md) | `ALabWhoseQueuesAreInItsSockets` fails on about one seed in 30, and the overload scenarios on a few in 100. | [1944](../../test/open/long/1944-some-scenarios-fail-on-a-few-seeds.py), [818](../../test/open/long/818-overload-tests-fail-on-some-seeds.py) |
 | Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | None |
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
+| Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | None |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
 | Test | K47b | `TestProceduresUnderLoad -long`, which CI does not run, fails on 410s that a refilled node now gives to older requests. `test/outsider` saw one too. Neither is traced. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
