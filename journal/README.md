@@ -1222,10 +1222,17 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4732. A copy under another ticket's number reopens](bugs/4732-a-copy-under-another-tickets-number-reopens.md)
 - [4733. A waiter that has left delays a finding](bugs/4733-a-waiter-that-left-delays-a-finding.md)
 - [4734. A Go regression at the same lines stays closed](bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md)
+- [4750. A rerun from an older copy ends a restore's hold](bugs/4750-an-older-copy-of-the-folder-ends-a-restores-hold.md)
+- [4751. A shortened copy of a panic reopened its bug](bugs/4751-a-shortened-copy-of-a-panic-reopens.md)
+- [4752. A second import makes its resolve anew after expiry](bugs/4752-an-expired-line-makes-a-files-resolve-new.md)
+- [4753. A rerun with `--latest` leaves the hold of a folder of one snapshot](bugs/4753-latest-does-not-end-the-hold-of-a-one-snapshot-folder.md)
 - [4820. A line with an empty key comes back after its retraction](bugs/4820-a-line-with-an-empty-key-comes-back.md)
 - [4840. A log file that is put back is ignored](bugs/4840-a-log-file-that-is-put-back-is-ignored.md)
 - [4920. A test completed a token by chance](bugs/4920-a-test-completed-a-token-by-chance.md)
 - [4921. A disk that was declared sound was not counted](bugs/4921-a-declared-disk-is-not-counted.md)
+- [4922. A test ended while a connection lingered](bugs/4922-a-test-ended-while-a-connection-lingered.md)
+- [4923. A watch that was behind fell further behind](bugs/4923-a-watch-that-is-behind-falls-further-behind.md)
+- [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
 
 ### Reviews and whole-lab checks
 
