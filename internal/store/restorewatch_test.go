@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
@@ -11,6 +12,10 @@ import (
 )
 
 func TestAWatchPassesOverOnlyTheFixedBugsOfARestore(t *testing.T) {
+	synctest.Test(t, passOverARestore)
+}
+
+func passOverARestore(t *testing.T) {
 	for _, joined := range []bool{false, true} {
 		w := newWorld(t, 1, 4)
 		s, q := w.open(disktest.New()), WatchQuery{Threshold: Threshold{MinCount: 1, Open: true, Joined: joined}}
