@@ -1233,6 +1233,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4922. A test ended while a connection lingered](bugs/4922-a-test-ended-while-a-connection-lingered.md)
 - [4923. A watch that was behind fell further behind](bugs/4923-a-watch-that-is-behind-falls-further-behind.md)
 - [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
+- [4925. A test waited a real millisecond](bugs/4925-a-test-waited-a-real-millisecond.md)
 
 ### Reviews and whole-lab checks
 
