@@ -50,7 +50,7 @@ func (t Trace) NeedsWalk() bool { return t&Unsure > MostRuns }
 func (t Trace) SeveralRuns() bool { return t&Unsure > 1 }
 
 // MayRestOn is true of every finding that has one of the roots or derivations, and of a few others.
-func (t Trace) MayRestOn(finding uint64) bool { return TraceOf(finding, false)&^t == 0 }
+func (t Trace) MayRestOn(finding uint64) bool { return t.MayHave(TraceOf(finding, false)) }
 
-// MayMeet is true if two traces have roots in one finding, and of some others.
-func (t Trace) MayMeet(other Trace) bool { return t&other&Anywhere != 0 }
+// MayHave is MayRestOn for the trace of a finding.
+func (t Trace) MayHave(finding Trace) bool { return finding&^t == 0 }

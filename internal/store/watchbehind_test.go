@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/query"
 )
 
 func TestAWatchThatIsBehindPaysLittleForVoidsOfOtherFindings(t *testing.T) {
@@ -38,4 +40,27 @@ func TestAWatchThatIsBehindPaysLittleForVoidsOfOtherFindings(t *testing.T) {
 	if one, many := work(1), work(40); many > 4*one {
 		t.Errorf("it allocates %v times behind one void, and %v behind forty", one, many)
 	}
+}
+
+func TestAVoidTouchesOnlyTheConclusionsThatRestOnItsFindings(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+	const voided = 40
+	start := w.observe(2, "first").At
+	for i := range uint64(200) {
+		root := w.make(w.enrolments[1], claim.Claim{Kind: claim.Observe, Subject: fmt.Sprint("crash ", i), Verdict: "v", At: start + i})
+		w.derive(1, fmt.Sprint("bug ", i), root)
+	}
+	ingest(t, s, w.claims...)
+	w.void("agent-001", start, start+voided-1)
+	s.SignersChanged()
+	touched := 0
+	must(t, s.Queries().Read(t.Context(), func(v *query.View) error {
+		before, _ := v.RecordsMark(v.SignerTable.Applied() - 1)
+		after, _ := v.RecordsMark(v.SignerTable.Applied())
+		list, err := v.TouchedBetween(before, after, v.Head.Claims)
+		must(t, err)
+		return list(v.Head.Claims, func(uint64) bool { touched++; return true })
+	}))
+	w.equal("the findings", touched, 2*voided)
 }
