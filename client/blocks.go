@@ -51,7 +51,7 @@ func (r *countedLines) Read(p []byte) (int, error) {
 // stale answers, it writes nothing from a node whose reply has LostHeader.
 func (c *Client) Export(ctx context.Context, w io.Writer) error {
 	var resp *http.Response
-	err := c.retry(ctx, func() error {
+	err := c.retry(ctx, func(c *Client) error {
 		req, err := c.request(ctx, http.MethodGet, "/v1/blocks", c.reading(params{}), nil)
 		if err == nil {
 			resp, err = c.send(req)
@@ -103,7 +103,7 @@ func (c *Client) ImportPiece(ctx context.Context, blocks []byte) (results []Impo
 	sent := 0
 	err = inHalves(slices.Collect(bytes.Lines(blocks)), func(lines [][]byte) error {
 		answered, part := len(results), bytes.Join(lines, nil)
-		err := c.retry(ctx, func() error {
+		err := c.retry(ctx, func(c *Client) error {
 			results = results[:answered]
 			return c.Import(ctx, bytes.NewReader(part), func(result ImportResult) error {
 				result.Line += sent

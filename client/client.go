@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
@@ -41,6 +42,7 @@ type Client struct {
 	operatorToken string
 	http          *http.Client
 	retryFor      time.Duration
+	answerWithin  time.Duration
 	stale, fresh  bool
 	refuseMissing bool
 	onView        func(View)
@@ -101,6 +103,7 @@ func New(api, token string, options ...Option) *Client {
 		authorization: "Bearer " + token,
 		http:          defaultHTTP,
 		retryFor:      DefaultRetryFor,
+		answerWithin:  answerLimit,
 		clock:         new(lastComparison),
 	}
 	return c.With(options...)
@@ -171,7 +174,7 @@ func post[T any](ctx context.Context, c *Client, path string, query params, in a
 
 // call makes one JSON call, with retries.
 func (c *Client) call(ctx context.Context, method, path string, query params, body []byte, out any) error {
-	return c.retry(ctx, func() error {
+	return c.retry(ctx, func(c *Client) error {
 		req, err := c.request(ctx, method, path, query, bytes.NewReader(body))
 		if err != nil {
 			return err
@@ -181,6 +184,7 @@ func (c *Client) call(ctx context.Context, method, path string, query params, bo
 			return err
 		}
 		if err := jsonv2.Unmarshal(reply, out); errors.Is(err, io.ErrUnexpectedEOF) { // a proxy may take a node's death for the end of its reply
+			reflect.ValueOf(out).Elem().SetZero()
 			return unreachable{err}
 		} else if err != nil {
 			return fmt.Errorf("the reply of %s is not from an echomem node: %w", c.api, err)
@@ -235,10 +239,11 @@ func (c *Client) send(req *http.Request) (*http.Response, error) {
 func discard(resp *http.Response) { _ = resp.Body.Close() }
 
 // retry repeats attempt until it succeeds, fails for good, or the time for retries is spent.
-func (c *Client) retry(ctx context.Context, attempt func() error) error {
+// After a time-out the node has only that time to start its answer: enough to tell a dead connection from a frozen node.
+func (c *Client) retry(ctx context.Context, attempt func(*Client) error) error {
 	var deadline time.Time
 	for backoff := firstBackoff; ; backoff = min(2*backoff, longestBackoff) {
-		err := attempt()
+		err := attempt(c)
 		if !Temporary(err) || TypeOf(err) == ProblemInProgress {
 			return err
 		}
@@ -254,6 +259,10 @@ func (c *Client) retry(ctx context.Context, attempt func() error) error {
 		case <-time.After(wait):
 		case <-ctx.Done():
 			return fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
+		}
+		if errors.Is(err, errSilent) {
+			c = c.With()
+			c.answerWithin = min(answerLimit, time.Until(deadline))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
@@ -84,6 +85,26 @@ func TestNoTextOfARequestIsAltered(t *testing.T) {
 		reflect.ValueOf(&request).Elem().FieldByName(field.Name).SetString("caf\xe9")
 		if _, err := scripted(t).Publish(t.Context(), request); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 			t.Errorf("%s gives %v", field.Name, err)
+		}
+	}
+}
+
+func TestNothingIsKeptOfAReplyThatEndedEarly(t *testing.T) {
+	status, err := scripted(t, say(200, `{"reason":"it is catching up","claims":`), say(200, `{"state":"ready"}`)).Status(t.Context())
+	if err != nil || status.Reason != "" {
+		t.Errorf("got %+v: %v", status, err)
+	}
+}
+
+func TestTheNodesTimeIsHeardThroughAProxyThatRoutesOnlyV1(t *testing.T) {
+	for _, noRoute := range []int{http.StatusNotFound, http.StatusServiceUnavailable} {
+		routes := http.NewServeMux()
+		routes.Handle("/", say(noRoute, ""))
+		routes.Handle("/v1/status", withHeader(client.TimeHeader, time.Now().Add(-time.Hour).Format(time.RFC3339), say(200, "{}")))
+		proxy := httptest.NewServer(routes)
+		defer proxy.Close()
+		if ahead, err := client.New(proxy.URL, "token", client.RetryFor(0)).ClockAhead(t.Context()); err != nil || ahead.Round(time.Hour) != time.Hour {
+			t.Errorf("after a %d the clock is %v ahead: %v", noRoute, ahead, err)
 		}
 	}
 }

@@ -59,11 +59,13 @@ func RetryAfter(err error) time.Duration {
 }
 
 // problemOf reads a refusal, which may have come from a proxy and be no problem document.
-func problemOf(resp *http.Response) *Problem {
+func problemOf(resp *http.Response) error {
 	p := new(Problem)
 	if moved, err := resp.Location(); err == nil && resp.StatusCode < http.StatusBadRequest {
 		p.Detail = fmt.Sprintf("nothing was done: the address redirects to %s; if that is the node, use its address", moved.Redacted())
-	} else if err := json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(p); err != nil || p.Detail == "" {
+	} else if err := json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(p); errors.Is(err, errSilent) {
+		return unreachable{err}
+	} else if err != nil || p.Detail == "" {
 		p.Detail = "the reply is not from an echomem node"
 	}
 	p.Status, p.Title, p.View = resp.StatusCode, http.StatusText(resp.StatusCode), viewOf(resp.Header)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -20,14 +21,14 @@ const (
 	smallRequest = 16 << 10
 )
 
-var errSilent = fmt.Errorf("the node has been silent for %v or more", silenceLimit)
+var errSilent = fmt.Errorf("the node has been silent for %v or more: %w", silenceLimit, os.ErrDeadlineExceeded)
 
 // do makes one HTTP exchange, and ends it at whatever stage the node falls silent: connecting, the TLS handshake,
 // the request or the reply. It sets no limit on the whole, so that a slow transfer or a stream can go on.
 func (c *Client) do(req *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(req.Context())
 	var answered atomic.Bool // a last read of the request may start the timer again after the reply has come
-	silence := time.AfterFunc(answerLimit, func() {
+	silence := time.AfterFunc(c.answerWithin, func() {
 		if !answered.Load() {
 			cancel(errSilent)
 		}
@@ -36,7 +37,7 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 	defer answered.Store(true)
 	req = req.WithContext(ctx)
 	if req.Body != nil && req.Body != http.NoBody && (req.ContentLength == 0 || req.ContentLength > smallRequest) {
-		req.Body = upload{req.Body, silence}
+		req.Body = upload{req.Body, silence, c.answerWithin}
 		// Buffers may take minutes of it at once, so the node is asked to say that it is still arriving.
 		req.Header.Set("Echomem-Progress", "true")
 		req.Header.Set("Echomem-Progress-If", "direct")
@@ -58,11 +59,12 @@ func (c *Client) do(req *http.Request) (*http.Response, error) {
 type upload struct {
 	io.ReadCloser
 	silence *time.Timer
+	limit   time.Duration
 }
 
 func (u upload) Read(p []byte) (int, error) {
 	u.silence.Stop()
-	defer u.silence.Reset(answerLimit)
+	defer u.silence.Reset(u.limit)
 	return u.ReadCloser.Read(p)
 }
 

@@ -21,8 +21,7 @@ func (s *server) routePublic() {
 	}
 
 	public("get-health", "/healthz", "Say whether the node is up", jsonOf[client.Health](s), func(c *call) error {
-		c.writer.Header().Set(client.TimeHeader, s.Mesh.Now().UTC().Format(time.RFC3339Nano))
-		c.writer.Header().Set("Cache-Control", "no-store")
+		s.tellTime(c)
 		if err := s.Store.Err(); err != nil {
 			return err
 		}
@@ -57,4 +56,10 @@ func (s *server) routePublic() {
 		}
 		return err
 	})
+}
+
+// tellTime gives the time by which the node dates claims.
+func (s *server) tellTime(c *call) {
+	c.writer.Header().Set(client.TimeHeader, s.Mesh.Now().UTC().Format(time.RFC3339Nano))
+	c.writer.Header().Set("Cache-Control", "no-store")
 }

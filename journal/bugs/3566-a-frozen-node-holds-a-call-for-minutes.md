@@ -12,6 +12,9 @@ and 15 s of retries.
 **Cause:** Client.retry in client/client.go and Transport.retry in Python begin the time for retries only when the first attempt has failed, so a
 time-out is always tried again in full. `resolve`, `--stale` and MCP's reads also ignore the failure of a first call, and make the next.
 
-**Not fixed yet.** Left to try: count the time for retries from the first attempt, and stop after a first call that times out.
+**Fix:** after a time-out the node has only the time for retries to start its answer, so a call ends within 75 s in Go and 60 s in Python. Not
+retrying at all was simpler, but would fail a call whose only fault is a dead connection from the pool. `resolve` stops if no node answered its first
+call, and the calls that only fetch a warning get 10 s. The cost: a node that needs over a minute, and then over 15 s, is given up on.
 
-Its case is `test/open/long/3566-a-frozen-node-holds-a-call-for-minutes.py`.
+**Test:** `TestAFrozenNodeHoldsACallForOneTimeOutAndTheTimeForRetries` (120 s before), `TestACallOutlastsOneDeadConnection` and
+`test_a_frozen_node_gets_only_the_time_for_retries_after_a_time_out`.

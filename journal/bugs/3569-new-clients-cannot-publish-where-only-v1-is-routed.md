@@ -13,6 +13,7 @@ release through it, and then this release's.
 **Cause:** compareClocks in client/clock.go takes a 502, 503 or 504 of GET /healthz for the node's absence, so Publish never sends the claim.
 NodeClock._compare in python/echomem/clock.py does the same.
 
-**Not fixed yet.** Left to try: if `/healthz` fails with a reply that is no node's, take the clocks to agree, and send.
+**Fix:** if a proxy refuses `/healthz`, the clients ask `/v1/status`, which now gives the time too. Taking the clocks to agree was the other choice.
+It would have let a wrong clock date claims for a minute after each restart of a node behind nginx.
 
-Its case is `test/open/3569-new-clients-cannot-publish-where-only-v1-is-routed.py`.
+**Test:** `TestTheNodesTimeIsHeardThroughAProxyThatRoutesOnlyV1` and `test_a_proxy_may_route_only_v1`.

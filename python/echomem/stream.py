@@ -113,9 +113,10 @@ class Stream(Generic[T]):
             self._response = None
         self._connection.close()
 
-    def _connect(self) -> HTTPResponse:
+    def _connect(self, limit: float) -> HTTPResponse:
         """Open a connection, and read the position with which a node starts every stream."""
         headers = {"Last-Event-ID": self.last_event_id} if self.last_event_id else None
+        self._connection.timeout = limit
         try:
             self._connection.connect()
             self._socket = self._connection.sock

@@ -70,11 +70,16 @@ class Transport:
             target += "?" + urlencode(given)
         # By TE the node knows that no nginx is in the way.
         headers = {"TE": "trailers", **self._headers, **(headers or {})}
+        if connection.sock is None:
+            connection.connect()
+        line = connection.sock
+        line.settimeout(connection.timeout)
         if body is None:
             connection.request("GET", target, None, headers)
         else:
             _post(connection, target, body, headers)
         response = connection.getresponse()
+        line.settimeout(SILENCE_LIMIT)
         if response.status >= 300:
             with response:
                 raise _problem_in(response)
@@ -83,16 +88,19 @@ class Transport:
     def call(self, path: str, query: Query, value: object = None) -> Any:
         """Make a JSON call, and return the reply with what it covers. Every attempt sends the same bytes."""
         body = None if value is None else json.dumps(value, allow_nan=False).encode()
+        return self.retry(lambda limit: self.attempt(limit, path, query, body))
 
-        def attempt() -> Any:
-            try:
-                return self._exchange(self._idle_connection(), path, query, body)
-            except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the node had closed it
-                return self._exchange(self.connection(), path, query, body)
+    def attempt(self, limit: float, path: str, query: Query, body: bytes | None = None) -> Any:
+        """Make a JSON call once. The node has `limit` seconds of silence before its reply."""
+        try:
+            return self._exchange(self._idle_connection(), limit, path, query, body)
+        except (IndexError, ConnectionError, ssl.SSLEOFError):  # none was idle, or the node had closed it
+            return self._exchange(self.connection(), limit, path, query, body)
 
-        return self.retry(attempt)
-
-    def _exchange(self, connection: HTTPConnection, path: str, query: Query, body: bytes | None) -> Any:
+    def _exchange(
+        self, connection: HTTPConnection, limit: float, path: str, query: Query, body: bytes | None
+    ) -> Any:
+        connection.timeout = limit
         try:
             response = self.send(connection, path, query, body)
             reply = _body_of(response)
@@ -108,14 +116,18 @@ class Transport:
                 raise IncompleteRead(reply) from error  # a proxy may take a node's death for the reply's end
             raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 
-    def retry(self, attempt: Callable[[], T], pause: Callable[[float], None] | None = None) -> T:
-        """Repeat `attempt` until it succeeds, fails for good, or the time for retries is spent."""
-        deadline = None
+    def retry(self, attempt: Callable[[float], T], pause: Callable[[float], None] | None = None) -> T:
+        """Repeat `attempt` until it succeeds, fails for good, or the time for retries is spent.
+
+        It is given the seconds in which the node must start its answer. After a time-out that is only the
+        time for retries: enough to tell a dead connection from a frozen node.
+        """
+        deadline, limit, timed_out = None, SILENCE_LIMIT, False
         backoff = FIRST_BACKOFF
         while True:
             failure: Problem | Unreachable
             try:
-                return attempt()
+                return attempt(limit)
             except Problem as problem:
                 if not problem.temporary:
                     raise
@@ -124,18 +136,19 @@ class Transport:
                 raise Unreachable(f"{error} (SSL_CERT_FILE names the certificates to trust)") from error
             except (OSError, HTTPException) as error:
                 failure, wait = Unreachable(f"no answer from {self._url.netloc}: {error}"), backoff
+                timed_out = isinstance(error, TimeoutError)
             wait *= random.uniform(1, 1.25)  # so that clients refused together do not return together
             deadline = deadline or time.monotonic() + self.retry_for
             if time.monotonic() + wait > deadline:
                 raise failure
             (pause or time.sleep)(wait)
             backoff = min(2 * backoff, LONGEST_BACKOFF)
+            if timed_out:
+                limit = min(SILENCE_LIMIT, max(FIRST_BACKOFF, deadline - time.monotonic()))
 
 
 def _post(connection: HTTPConnection, target: str, body: bytes, headers: Mapping[str, str]) -> None:
     """Send a body in pieces, since a socket's time-out is for the whole of one send."""
-    if connection.sock is None:
-        connection.connect()
     # Buffers may take minutes of it at once, so the node is asked to say that it is still arriving.
     headers = {
         **headers,

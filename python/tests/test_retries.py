@@ -150,6 +150,31 @@ class Scripted(unittest.TestCase):
                 ):
                     self.assertRaisesRegex(Unreachable, "timed out", call)
 
+    def test_a_frozen_node_gets_only_the_time_for_retries_after_a_time_out(self):
+        waits = []
+
+        def frozen(reader, _):
+            waits.append(reader.gettimeout())
+            raise TimeoutError("timed out")
+
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.enterContext(patch.object(socket.socket, "recv_into", frozen))
+        self.enterContext(patch("time.monotonic", lambda: 1 + sum(waits)))
+        with Client(f"http://127.0.0.1:{server.getsockname()[1]}", "token") as client:
+            for call in client.status, client.feed, lambda: client.observe("s", "v"):
+                waits.clear()
+                self.assertRaises(Unreachable, call)
+                self.assertEqual(waits, [45, 15])
+
+    def test_a_proxy_may_route_only_v1(self):
+        hour_ago = datetime.now(UTC) - timedelta(hours=1)
+        for code in 404, 503:
+            no_route = b"HTTP/1.0 %d No Route\r\nContent-Length: 0\r\n\r\n" % code
+            status = (200, b"{}", ("Echomem-Time", hour_ago.isoformat()))
+            client = self.client(status, behind=None, health=no_route, retry_for=0)
+            with patch("echomem.clock.SLACK", 600):
+                self.assertAlmostEqual(client.now(), hour_ago, delta=timedelta(minutes=20))
+
     def test_a_refusal_is_heard_though_the_node_stops_reading(self):
         server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
 
