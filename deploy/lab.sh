@@ -40,14 +40,42 @@ install_node() (
 		systemctl enable --now echomem && rm -rf /var/lib/echomem.new /var/lib/echomem/installing' <"lab/nodes/$1/node.key"
 )
 
-# wait_ready NODE returns once the node answers reads.
-wait_ready() {
-	ssh "root@$1" 'until curl -s http://127.0.0.1:7400/healthz | grep -q ready; do sleep 0.2; done'
+# setting_of NODE NAME prints a text from the node's settings, or nothing if it is not set.
+setting_of() {
+	ssh "root@$1" "sed -nE \"s/^[[:space:]]*$2[[:space:]]*=[[:space:]]*[\\\"']([^\\\"']*).*/\\1/p\" /var/lib/echomem/settings.toml"
 }
 
-# drain NODE succeeds once other hosts have all that the node holds.
+# local_api NODE prints the address at which the node's own machine reaches its API.
+local_api() {
+	local api certificate scheme=http own=127.0.0.1
+	api=$(setting_of "$1" api) && certificate=$(setting_of "$1" tls_cert) || return
+	[[ -z $certificate ]] || scheme=https own=${2-$own}
+	[[ $api =~ ^(0\.0\.0\.0|\[::\])?(:[0-9]+)$ ]] && api=$own${BASH_REMATCH[2]}
+	echo "$scheme://${api:-127.0.0.1:7400}"
+}
+
+# wait_ready NODE returns once the node answers reads. Every half minute it says why not, and it fails if nothing has answered for two minutes.
+# It sends no token, and so does not check the certificate.
+wait_ready() {
+	local api
+	api=$(local_api "$1") || return
+	ssh "root@$1" "node=${1@Q} api=${api@Q}"'
+		heard=$(date +%s) && told=$heard
+		while :; do
+			answer=$(curl -gksS -m 10 "$api/healthz" 2>&1) && heard=$(date +%s) && case $answer in *\"ready\"*) exit ;; esac
+			now=$(date +%s)
+			if test $((now - heard)) -ge 120; then printf "%s does not answer: %s\n" "$node" "$answer" >&2; exit 1; fi
+			if test $((now - told)) -ge 30; then printf "waiting for %s: %s\n" "$node" "$answer" >&2; told=$now; fi
+			sleep 0.2
+		done'
+}
+
+# drain NODE [HOST] succeeds once other hosts have all that the node holds.
+# HOST is the name in the certificate of a node that serves TLS on every interface, if that is not NODE.
 drain() {
-	ssh "root@$1" 'ECHOMEM_API=http://127.0.0.1:7400 echomem drain --dir /var/lib/echomem'
+	local api certificate
+	api=$(local_api "$1" "${2-$1}") && certificate=$(setting_of "$1" tls_cert) || return
+	ssh "root@$1" "cd /var/lib/echomem && ECHOMEM_API=${api@Q} SSL_CERT_FILE=${certificate@Q} echomem drain --dir /var/lib/echomem"
 }
 
 # upgrade_nodes restarts each node on the roster with this folder's program, one at a time. It stops at the first failure.

@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2329
+# shellcheck shell=bash disable=SC2329,SC2218
 # Runs the functions of lab.sh with a command that fails, or a connection that ends early.
 
 failed=0
@@ -40,6 +40,25 @@ CUT=12 keeps "$rack1/usr/local/bin/echomem" send_program rack1
 succeeds send_program rack1
 CUT=12 keeps "$rack1/var/lib/echomem/agents/operator.key" send_agent operator rack1
 succeeds send_agent operator rack1
+
+# The API is called where the settings put it, and a node that never answers ends the wait.
+curl() { [[ ${*: -1} == "$SERVED/healthz" ]] && echo '{"state":"ready"}'; }
+echomem() { [[ "$ECHOMEM_API${SSL_CERT_FILE:+ }$SSL_CERT_FILE" == "$SERVED" ]]; }
+date() { echo "${slept-0}"; }
+sleep() { ((slept += 50, slept < 1000)) || exit 0; }
+export -f curl echomem date sleep
+while IFS='|' read -r settings health drained; do
+	printf '%b\n' "$settings" >"$rack1/var/lib/echomem/settings.toml"
+	said=$(SERVED=$health wait_ready rack1 2>&1)
+	succeeds test "$? $said" = "0 "
+	SERVED=$drained succeeds drain rack1
+done <<'END'
+# tls_cert = 'off'|http://127.0.0.1:3|http://127.0.0.1:3
+api = '10.0.0.1:80' # moved|http://10.0.0.1:80|http://10.0.0.1:80
+api="[::1]:443"\r\ntls_cert = "api.pem"\r|https://[::1]:443|https://[::1]:443 api.pem
+api = '0.0.0.0:443'\n tls_cert = '/etc/a b.pem'|https://127.0.0.1:443|https://rack1:443 /etc/a b.pem
+END
+keeps "$rack1/var/lib/echomem" wait_ready rack1
 
 # An upgrade stops at the first node that fails, and does not take an unknown roster for an empty one.
 echomem() { [[ $FAILS != roster ]] && echo '{"nodes": [{"name": "rack1"}, {"name": "rack2"}]}'; }

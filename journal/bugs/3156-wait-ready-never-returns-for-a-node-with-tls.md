@@ -13,6 +13,7 @@ in for ssh with a local shell. It needs openssl and curl.
 
 **Cause:** deploy/lab.sh, wait_ready (and drain): the address is always http://127.0.0.1:7400, and a node with a certificate serves HTTPS alone.
 
-**Not fixed yet.** Left to try: take the scheme and address from the node's settings, and bound the wait.
+**Fix:** `wait_ready` and `drain` take the address and the scheme from the node's settings. The wait says why it goes on, and fails once nothing has
+answered for two minutes. A node that answers has no limit, since a refill can take hours.
 
-Its case is `test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py`.
+**Test:** `TestTheGuidesCopiesAreWholeOrChangeNothing`.
