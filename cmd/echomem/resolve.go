@@ -32,6 +32,8 @@ func newResolveCommand() *cobra.Command {
 		// A relay cannot be the parent, but its source can. A claim that the node lacks is left to the publish.
 		if held, err := s.node.With(client.Stale()).Claim(s.ctx, id); err == nil && held.Source != "" {
 			id = held.Source
+		} else if err != nil && client.StatusCode(err) == 0 {
+			return err
 		}
 		flags.request.Parents = []string{id}
 		return flags.publish(s)

@@ -112,7 +112,9 @@ func (s *session) warnIfPartial(view client.View) {
 
 func (s *session) warnOfStale() {
 	s.note("warning: with --stale, the answer may be out of date, and counts too high or too low")
-	if status, err := s.node.With(client.RetryFor(0)).Status(s.ctx); err == nil && status.State != client.Ready {
+	ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second) // so that a frozen node costs one time-out
+	defer cancel()
+	if status, err := s.node.With(client.RetryFor(0)).Status(ctx); err == nil && status.State != client.Ready {
 		s.note("warning: %s is catching up: %s", status.Node, status.Reason)
 	}
 }

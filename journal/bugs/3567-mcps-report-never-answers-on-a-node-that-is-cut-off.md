@@ -13,6 +13,7 @@ after 3 s ..., and publishing works but gives no count." (docs/agents.md)
 **Cause:** publishBatch in internal/tools/importer/publish.go waits out `undecided` and 429 with no limit. The command says so on standard error, but
 internal/tools/mcp/report.go gives it an OnWait that does nothing.
 
-**Not fixed yet.** Left to try: bound the wait in MCP, and say to try again.
+**Fix:** MCP's import gives up on a refill or an overload after 15 s, and says to try again. It still waits out its own byte limit, which ends by
+itself, since a large report would otherwise never get through.
 
-Its case is `test/open/long/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.py`.
+**Test:** `TestAnImpatientImportDoesNotWaitOutARefill`, which waited ten minutes before.

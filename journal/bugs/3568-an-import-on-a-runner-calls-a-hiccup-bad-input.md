@@ -13,6 +13,7 @@ say that nothing was published.
 **Cause:** Item.conclude in internal/tools/importer/requests.go keeps only the text of an item's problem, so a 503 or 507 of one item counts as a bad
 line. The claims are in fact held, and count once the link is back.
 
-**Not fixed yet.** Left to try: keep each item's status. Try a temporary problem again, and otherwise exit with 3.
+**Fix:** items that the node cannot judge now are sent again for 15 s, and then stop the import with 3. A full pool, damage or a slow answer depends
+on what the item cites, and a later line may mend it. Such an item is still refused alone, and the code is 3 if all refusals are of that kind.
 
-Its case is `test/open/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.py`.
+**Test:** `TestAnItemThatIsRefusedForNowIsNoBadInput`.

@@ -11,6 +11,9 @@ import (
 // warningsLife is how long the node's warnings are reused, so that a run of calls asks for the status once.
 const warningsLife = 5 * time.Second
 
+// asideLimit bounds a call that an answer can do without, so that a frozen node costs one time-out.
+const asideLimit = 10 * time.Second
+
 // warnings remembers what the node's status last warned of.
 type warnings struct {
 	mu     sync.Mutex
@@ -20,6 +23,8 @@ type warnings struct {
 
 // of never fails: an answer is of use without them.
 func (w *warnings) of(ctx context.Context, node *client.Client) []string {
+	ctx, cancel := context.WithTimeout(ctx, asideLimit)
+	defer cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if time.Since(w.readAt) > warningsLife {
