@@ -3,6 +3,7 @@
 package test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -48,4 +49,40 @@ func TestABackdatedClaimStaysForTheNextBackup(t *testing.T) {
 			awaitClaims(l, 10)
 		})
 	}
+}
+
+func TestABackdatedClaimStaysForEachFolderWhileAnyNodeHeardOfItsRun(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	archive, copied := filepath.Join(l.Dir, "archive"), filepath.Join(l.Dir, "copied")
+	run := func(args ...string) {
+		if out, err := l.Command(l.Nodes[0].As(0), append(args, "--dir", filepath.Join(l.Dir, l.Nodes[0].Dir))...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	a := agentOf(t, l, 1, 0)
+	saved := a.observeAgo(100*time.Hour, 1)
+	a.observeMany("young", 10)
+	awaitWhole(l)
+	run("backup", archive)
+	a.observeAgo(50*time.Hour, 1)
+	awaitWhole(l)
+	if err := os.CopyFS(copied, os.DirFS(archive)); err != nil {
+		t.Fatal(err)
+	}
+	run("backup", copied)
+	run("restore", archive)
+	for i := range l.Nodes { // the run's node and the claim's lose their disks, and the third restarts
+		l.Stop(i)
+		if i < 2 {
+			l.Wipe(i)
+		}
+		l.Start(i)
+		awaitWhole(l)
+	}
+	retain(l, 0, "--claims", "10")
+	awaitExpired(t, l, saved[0], l.All()...)
+	wantClaimsFor(t, l, time.Second, 11)
+	run("backup", archive)
+	awaitClaims(l, 10)
 }

@@ -68,7 +68,8 @@ var access = map[string]callers{
 	"POST /v1/backup/frames":           readers,
 	"GET /v1/backup/dictionaries/{id}": readers,
 
-	// This only has the node note what it holds.
+	// These only have the node note what it holds.
+	"POST /v1/backup/runs":      readers,
 	"POST /v1/backup/bookmarks": readers,
 
 	// What these carry proves itself by its signature, and the caller only delivers it.

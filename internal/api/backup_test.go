@@ -9,6 +9,8 @@ import (
 func (*fakeMesh) PlaceHold(context.Context, string, manifest.Clocks) bool { return true }
 func (*fakeMesh) EndHold(context.Context, string) bool                    { return true }
 
+func (*fakeMesh) ServeBackup(context.Context, manifest.BackupRun) {}
+
 func (*fakeMesh) TakeBookmarks([]manifest.Bookmark) {}
 
 func (*fakeMesh) Bookmarks() []manifest.Bookmark { return nil }

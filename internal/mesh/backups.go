@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/backupruns"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
 	"tallowreach.example/echomem/internal/pause"
@@ -36,6 +37,23 @@ func (m *Mesh) PlaceBookmark(ctx context.Context, series uint64) (b manifest.Boo
 	m.input(func(now time.Duration) { b = m.machine.Bookmarks(now).Place(series) })
 	m.await(ctx, m.machine.BookmarkKept)
 	return b
+}
+
+func backupRunsOf(s Store) backupruns.Config {
+	return backupruns.Config{
+		Held: s.Manifest().Record().BackupRuns,
+		Save: func(known []manifest.BackupRun) error {
+			return s.Remember(func(r *manifest.Record) { r.BackupRuns = known })
+		},
+	}
+}
+
+// ServeBackup is backupruns.Serve. For a run that is saved, it returns once that would outlast this node's disk or ctx has ended.
+func (m *Mesh) ServeBackup(ctx context.Context, run manifest.BackupRun) {
+	m.input(func(now time.Duration) { m.machine.BackupRuns(now).Serve(run) })
+	if run.Saved {
+		m.await(ctx, m.machine.BackupRunKept)
+	}
 }
 
 func holdsOf(s Store) holds.Config {

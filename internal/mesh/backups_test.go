@@ -81,3 +81,28 @@ func TestANodeAnswersOnlyBeforeARestoreOrWithAllOfIt(t *testing.T) {
 	home.mesh.EndHold(ended, "a backup")
 	l.eventually("released", func() bool { return !wantNoPart(l.nodes...) })
 }
+
+func TestEveryNodeSavesItsHeadFromWhenARunOfABackupBegan(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 3)
+	l.start(l.nodes...)
+	home := l.nodes[0]
+	wantSaved := func(want ...manifest.BackupRun) {
+		for _, n := range l.nodes {
+			l.eventually("saved", func() bool { return slices.Equal(n.store.Manifest().Record().BackupRuns, want) })
+		}
+	}
+	home.publish(100, 10)
+	first, killed := manifest.BackupRun{Folder: 1, At: 5, Head: 100}, manifest.BackupRun{Folder: 1, At: 6, Head: 150}
+	home.mesh.ServeBackup(t.Context(), first)
+	wantSaved(first)
+	home.publish(50, 10)
+	first.Saved = true
+	home.mesh.ServeBackup(t.Context(), first)
+	wantSaved(first)
+	home.mesh.ServeBackup(t.Context(), killed)
+	wantSaved(killed, first)
+	last := manifest.BackupRun{Folder: 1, At: 7, Head: 150, Saved: true}
+	home.mesh.ServeBackup(t.Context(), last)
+	wantSaved(last)
+}

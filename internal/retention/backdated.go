@@ -10,20 +10,33 @@ import (
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
-// backupRun saw the claims below a head, and ended at a time of the lab's.
-type backupRun struct{ head, at uint64 }
+// Unsaved is the claims that some folder of backups has yet to get: those that this node has accepted from a Head on, and those
+// that it has signed Since a time of the lab's. It is zero if no run is expected.
+type Unsaved struct{ Head, Since uint64 }
 
-// BackedUp notes such a run.
-func (c *Collector) BackedUp(head, at uint64) { c.served.Store(&backupRun{head, at}) }
+// unsaved expects another run into each folder within AtLeast of its last. A policy that says Now stands for one.
+func (m *Machine) unsaved(f *Facts) (all Unsaved) {
+	for _, run := range f.BackupRuns {
+		if run.At < f.Clock && !within(f.Clock, run.At, m.policy.AtLeast) {
+			continue
+		}
+		one := Unsaved{run.Head, run.At}
+		if m.policy.Now && run.At < m.policy.Issued {
+			one = Unsaved{math.MaxUint64, m.policy.Issued}
+		}
+		all = cmp.Or(all, one)
+		all = Unsaved{min(all.Head, one.Head), min(all.Since, one.Since)}
+	}
+	return all
+}
 
-// eachUnsaved calls fn for doomed claims that the last run has not seen. The node that served it knows them all, and any other its own.
-func (c *Collector) eachUnsaved(ctx context.Context, doomed *seqset.Set, backedUpAt uint64, fn func(claim.ID)) error {
-	run := c.served.Load()
-	if run == nil || run.at < backedUpAt {
-		return c.store.EachPublishedAfter(ctx, backedUpAt, doomed, fn)
+// eachUnsaved calls fn for those that are doomed, perhaps twice.
+func (c *Collector) eachUnsaved(ctx context.Context, doomed *seqset.Set, unsaved Unsaved, fn func(claim.ID)) error {
+	if err := c.store.EachPublishedAfter(ctx, unsaved.Since, doomed, fn); err != nil || unsaved.Head > doomed.Max() {
+		return err
 	}
 	return c.survey(func(v survey) error {
-		for seq := range doomed.From(run.head) {
+		for seq := range doomed.From(unsaved.Head) {
 			brief, err := v.Ledger.Reader().Brief(seq)
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
@@ -34,14 +47,14 @@ func (c *Collector) eachUnsaved(ctx context.Context, doomed *seqset.Set, backedU
 	})
 }
 
-// awaitBackup has all nodes spare the old claims that the last run of a backup has not seen. It names whole steps
+// awaitBackup has all nodes spare the old claims that are unsaved. It names whole steps
 // of the policy, since the spans travel in each heartbeat. No claim is published into a step once it is sealed, so the next run frees it.
 func (c *Collector) awaitBackup(ctx context.Context, p *pending, task Task) error {
-	if task.BackedUpAt == 0 || task.Strict { // in which case the lab has dropped them
+	if task.Unsaved == (Unsaved{}) || task.Strict { // in which case the lab has dropped them
 		return nil
 	}
 	step, steps := uint64(task.Policy.Step.Microseconds()), map[uint64]bool{}
-	err := c.eachUnsaved(ctx, p.marking.Doomed, task.BackedUpAt, func(id claim.ID) { steps[id.Clock()/step] = true })
+	err := c.eachUnsaved(ctx, p.marking.Doomed, task.Unsaved, func(id claim.ID) { steps[id.Clock()/step] = true })
 	var spans Awaited
 	for first := range steps {
 		if steps[first-1] {
@@ -51,7 +64,7 @@ func (c *Collector) awaitBackup(ctx context.Context, p *pending, task Task) erro
 		for steps[end] {
 			end++
 		}
-		spans, p.awaitsBackup = append(spans, spanOf(first*step, end*step-1)), task.BackedUpAt
+		spans, p.awaitsBackup = append(spans, spanOf(first*step, end*step-1)), task.Unsaved
 	}
 	p.awaited = p.awaited.Merge(spans)
 	return err
@@ -67,12 +80,15 @@ func spanOf(first, last uint64) (s Span) {
 	return s
 }
 
-// backlog is the claims that a cut has spared for the run of a backup that comes after one.
-type backlog struct{ after, claims uint64 }
+// backlog is the claims that a cut has spared while some were unsaved.
+type backlog struct {
+	unsaved Unsaved
+	claims  uint64
+}
 
 // freed returns how many of them another round would take.
 func (b backlog) freed(look Task) uint64 {
-	if b.after == 0 || b.after == look.BackedUpAt {
+	if b.unsaved == (Unsaved{}) || b.unsaved == look.Unsaved {
 		return 0
 	}
 	return b.claims

@@ -3,6 +3,8 @@ package retention
 import (
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/manifest"
 )
 
 func TestARunOfABackupComesBetweenEachSealAndItsDrop(t *testing.T) {
@@ -17,4 +19,15 @@ func TestARunOfABackupComesBetweenEachSealAndItsDrop(t *testing.T) {
 	}
 	wantAge(t, "with backups", n.run(0), time.Hour, time.Hour+3*testGrace)
 	wantAge(t, "once they stop", n.run(testGrace), time.Hour, time.Hour+5*time.Second)
+}
+
+func TestClaimsAreUnsavedUntilEachFolderInUseHasThem(t *testing.T) {
+	n := newLoneNode(3, Cut{})
+	n.run(time.Second)
+	ago := func(d time.Duration) uint64 { return n.facts.Clock - uint64(d.Microseconds()) }
+	atLeast := n.Machine.policy.AtLeast
+	n.facts.BackupRuns = []manifest.BackupRun{{Folder: 1, At: ago(0), Head: 30}, {Folder: 2, At: ago(atLeast / 2), Head: 20}, {Folder: 3, At: ago(atLeast), Head: 10}}
+	if got, want := n.unsaved(&n.facts), (Unsaved{20, ago(atLeast / 2)}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
 }

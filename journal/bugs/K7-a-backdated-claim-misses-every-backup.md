@@ -20,4 +20,9 @@ Claims that such spans keep no longer count towards a total, or an import would 
 
 **Test.** `TestABackdatedClaimStaysForTheNextBackup`.
 
-**What is left.** [The run's node names the rest](4653-a-backup-during-a-split-ends-the-wait.md), but only until it restarts. After that a claim is missed if it was published during the run, or its node was cut off for it, is away, or has lost its disk. Left to try: keep the run's place in the log in the manifest.
+## A node that is away
+
+Only the claim's node knew of it, and [the run's](4653-a-backup-during-a-split-ends-the-wait.md) until it restarted. Now [every node saves its place](../design/waiting-for-a-backup.md) as it hears of a run.
+The tests are `TestABackdatedClaimStaysForEachFolderWhileAnyNodeHeardOfItsRun` and `TestEveryNodeSavesItsHeadFromWhenARunOfABackupBegan`.
+
+**What is left (K7b).** The claim is missed if every node has its disk replaced between the claim and the next cut.

@@ -20,9 +20,10 @@ const (
 	// A node keeps the latest bookmark of each of the mostHeld newest series, and tells the mostTold newest. On a link that
 	// is under newFor old it tells them all, since the peer may have refilled.
 	mostHeld, mostTold, newFor = 64, 8, 30 * time.Second
-	// A peer's bookmark that is dated further ahead than mostAhead is left for later, or it would outlast all others.
-	mostAhead = time.Hour
 )
+
+// IsAhead reports whether a peer's word is dated so far ahead that it is left for later. It would outlast all others.
+func IsAhead(at uint64, now time.Time) bool { return at > clockOf(now.Add(time.Hour)) }
 
 // Config is what a Table is made from.
 type Config = links.Saved[manifest.Bookmark]
@@ -99,7 +100,7 @@ func (t *Table) Kept() (saved, shared bool) { return has(t.saver.Held, t.own), t
 // Synced takes those that a peer has told, once this node holds all that the peer then did.
 func (t *Table) Synced(told []manifest.Bookmark) {
 	for _, b := range told[:min(len(told), mostHeld)] {
-		if !has(t.held, b) && b.At <= clockOf(t.now().Add(mostAhead)) {
+		if !has(t.held, b) && !IsAhead(b.At, t.now()) {
 			t.take(b)
 		}
 	}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"tallowreach.example/echomem/internal/mesh/backupruns"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
 )
@@ -14,8 +15,18 @@ func (m *Machine) Bookmarks(now time.Duration) *bookmarks.Table {
 }
 
 // BookmarkKept reports whether the last that was placed here is on this disk, and with a peer if this node has any.
-func (m *Machine) BookmarkKept() bool {
-	saved, shared := m.bookmarks.Kept()
+func (m *Machine) BookmarkKept() bool { return m.outlastsDisk(m.bookmarks.Kept()) }
+
+// BackupRuns begins an input to that part.
+func (m *Machine) BackupRuns(now time.Duration) *backupruns.Table {
+	m.observe(now)
+	return m.runs
+}
+
+// BackupRunKept is BookmarkKept for the last run that was served here.
+func (m *Machine) BackupRunKept() bool { return m.outlastsDisk(m.runs.Kept()) }
+
+func (m *Machine) outlastsDisk(saved, shared bool) bool {
 	return saved && (shared || m.tree.Members().Len() <= 1)
 }
 

@@ -111,6 +111,9 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	}
 	defer endTurn()
 	file, err := f.commit(&s, earlier)
+	if err == nil && r.asOf != "" && !r.behind { // nodes that have more would take it all for saved
+		err = r.announce(ctx, s.Lab, true)
+	}
 	if err != nil {
 		return Added{}, err
 	}
@@ -153,6 +156,9 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
 	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
 	r.behind = start.Lost || status.State != client.Ready
+	if err := r.announce(ctx, s.Lab, false); err != nil {
+		return err
+	}
 	if r.proven, err = r.proves(ctx, s, start.Bookmarks); err != nil {
 		return err
 	}

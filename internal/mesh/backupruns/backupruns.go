@@ -1,0 +1,93 @@
+// Package backupruns tells each node which of its claims a folder of backups has yet to get, so that those do not expire first.
+//
+// A run tells its node when it has fixed its claims, and again once its snapshot is safe. A node takes word of a run from a peer only
+// once it holds all that the peer did, and notes its own head. So it then has every claim of the run, and the run has none that it accepts later.
+package backupruns
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/bookmarks"
+	"tallowreach.example/echomem/internal/mesh/links"
+)
+
+// most is how many runs a node knows, the latest to begin. A folder has one, and a second until that is saved.
+const most = 32
+
+// Config is what a Table is made from.
+type Config = links.Saved[manifest.BackupRun]
+
+// Table is the runs that one node knows of.
+type Table struct {
+	links    *links.Table
+	now      func() time.Time
+	announce func()
+	saver    *links.Saver[manifest.BackupRun]
+	// known has the newest first. It is shared, and so is replaced and never changed.
+	known []manifest.BackupRun
+	// served is the last run of this node's. It is shared once a peer has told it.
+	served manifest.BackupRun
+	shared bool
+}
+
+// New returns a Table that calls announce when its heartbeats would say something new.
+func New(t *links.Table, kept Config, now func() time.Time, announce func()) *Table {
+	known := slices.Clone(kept.Held)
+	for i := range known {
+		known[i].Head = min(known[i].Head, t.Store.Head())
+	}
+	return &Table{links: t, now: now, announce: announce, saver: links.NewSaver(t, kept), known: known}
+}
+
+// Known returns them all.
+func (t *Table) Known() []manifest.BackupRun { return t.known }
+
+// Serve takes a run that reads from this node.
+func (t *Table) Serve(run manifest.BackupRun) {
+	t.known = slices.DeleteFunc(slices.Clone(t.known), t.isAhead) // this node's clock has been put right since
+	t.served, t.shared = run, false
+	t.take(run)
+	t.saver.Hurry()
+}
+
+// Kept reports whether this node's disk has the last such run, and whether a peer has it.
+func (t *Table) Kept() (saved, shared bool) { return covers(t.saver.Held, t.served), t.shared }
+
+// Synced takes those that a peer has told, once this node holds all that the peer then did.
+func (t *Table) Synced(told []manifest.BackupRun) {
+	for _, run := range slices.Backward(told[:min(len(told), most)]) {
+		if !covers(t.known, run) && !t.isAhead(run) {
+			run.Head = t.links.Store.Head()
+			t.take(run)
+		}
+	}
+	t.shared = t.shared || covers(told, t.served)
+}
+
+func (t *Table) isAhead(run manifest.BackupRun) bool { return bookmarks.IsAhead(run.At, t.now()) }
+
+func (t *Table) take(run manifest.BackupRun) {
+	if covers(t.known, run) {
+		return
+	}
+	for _, begun := range t.known {
+		if begun.Folder == run.Folder && begun.At == run.At {
+			run.Head = begun.Head
+		}
+	}
+	known := append(slices.DeleteFunc(slices.Clone(t.known), run.Covers), run)
+	slices.SortStableFunc(known, func(a, b manifest.BackupRun) int { return cmp.Compare(b.At, a.At) })
+	if t.known = known[:min(len(known), most)]; covers(t.known, run) {
+		t.announce()
+	}
+}
+
+// Advance starts a save, if one is due.
+func (t *Table) Advance() { t.saver.Advance(t.known) }
+
+func covers(some []manifest.BackupRun, run manifest.BackupRun) bool {
+	return slices.ContainsFunc(some, func(other manifest.BackupRun) bool { return other.Covers(run) })
+}
