@@ -13,9 +13,11 @@ import (
 
 // Version returns the format of a claim's payload: the lowest that can express
 // it, so that a claim has one id. Version 2 adds runs and retractions, version 3 About, version 4 After,
-// version 5 resolves, and version 6 the fields from ByOwnTime on.
+// version 5 resolves, version 6 the fields from ByOwnTime on, and version 7 those from Line on.
 func (c *Claim) Version() uint64 {
 	switch {
+	case !c.Line.IsZero() || c.AfterResolve != 0:
+		return 7
 	case c.ByOwnTime || !c.Report.IsZero() || !c.Key.IsZero() || c.Method != "" || c.SameAs != "" || c.BuiltAt != 0:
 		return 6
 	case c.Kind == Resolve:
@@ -168,6 +170,14 @@ type wireWithKey struct {
 	BuiltAt        uint64
 }
 
+// wireWithLine is a payload of version 7.
+type wireWithLine struct {
+	_ struct{} `cbor:",toarray"`
+	wireWithKey
+	Line         []byte
+	AfterResolve uint64
+}
+
 type wireEvidence struct {
 	_      struct{} `cbor:",toarray"`
 	URI    string
@@ -212,10 +222,13 @@ func (c *Claim) encode(out *bytes.Buffer) {
 		if w.Version == 3 {
 			items = &all.wireWithAbout
 		}
-	case 6:
+	case 6, 7:
 		all := &wireWithKey{Report: c.Report.bytes(), Key: c.Key.bytes(), Method: c.Method, SameAs: c.SameAs, BuiltAt: c.BuiltAt}
 		all.wire, all.Run, all.About, all.After = w, c.Run, appendIDs([]byte{}, c.About), c.After
 		items = all
+		if w.Version == 7 {
+			items = &wireWithLine{wireWithKey: *all, Line: c.Line.bytes(), AfterResolve: c.AfterResolve}
+		}
 	}
 	if err := encoding.MarshalToBuffer(items, out); err != nil {
 		panic(err) // wire holds no type that can fail

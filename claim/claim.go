@@ -105,7 +105,15 @@ type Claim struct {
 	SameAs string
 	// BuiltAt, unless it is 0, is the time of the code that an observation tested.
 	BuiltAt uint64
+
+	// Line names the line of a file from which any claim but a relay was imported. No count reads it.
+	Line Digest
+	// AfterResolve, unless it is 0, is the At of a resolve that an observation is later than, though its own times are not.
+	AfterResolve uint64
 }
+
+// Reopens returns the latest At that a resolve can have, and leave an observation open. It is 0 if the observation's At decides.
+func (c *Claim) Reopens() uint64 { return max(c.BuiltAt, c.AfterResolve) }
 
 // Finding returns the ID of the statement that an observation or derivation makes.
 func (c *Claim) Finding() FindingID {

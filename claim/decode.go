@@ -80,7 +80,7 @@ const (
 )
 
 // itemsIn is the number of items in a payload, by its version.
-var itemsIn = [...]uint64{1: 13, 14, 15, 16, 16, 21}
+var itemsIn = [...]uint64{1: 13, 14, 15, 16, 16, 21, 23}
 
 const evidenceItems = 2
 
@@ -146,6 +146,10 @@ func (r *reader) claim(c *Claim, d *Decoder) {
 		c.ByOwnTime, c.Report, c.Key = c.Kind == Retract, r.digest(), r.digest()
 		c.Method, c.SameAs, c.BuiltAt = r.text(), r.text(), r.head(majorUint, math.MaxUint64)
 	}
+	c.Line, c.AfterResolve = Digest{}, 0
+	if version >= 7 {
+		c.Line, c.AfterResolve = r.digest(), r.head(majorUint, math.MaxUint64)
+	}
 	r.expect(version == c.Version(), "its version is not the lowest that can express it")
 	r.expect(r.at == len(r.payload), "bytes follow its last item")
 }
@@ -183,7 +187,7 @@ func (r *reader) exactly(into []byte) {
 func (r *reader) digest() (d Digest) {
 	content := r.content(majorBytes)
 	copy(d[:], content)
-	r.expect(len(content) == 0 || len(content) == len(d) && !d.IsZero(), "a report or a key is no digest")
+	r.expect(len(content) == 0 || len(content) == len(d) && !d.IsZero(), "a report, a key or a line is no digest")
 	return d
 }
 

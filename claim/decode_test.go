@@ -13,16 +13,19 @@ import (
 // libraryDecode is the definition that Decode must equal: a payload is whatever
 // the CBOR library reads as a valid claim and writes back byte for byte.
 func libraryDecode(payload []byte) (Claim, bool) {
-	var w wireWithKey
-	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wireWithAfter) != nil && cbor.Unmarshal(payload, &w.wireWithAbout) != nil &&
+	var w wireWithLine
+	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wireWithKey) != nil &&
+		cbor.Unmarshal(payload, &w.wireWithAfter) != nil && cbor.Unmarshal(payload, &w.wireWithAbout) != nil &&
 		cbor.Unmarshal(payload, &w.wireWithRun) != nil && cbor.Unmarshal(payload, &w.wire) != nil {
 		return Claim{}, false
 	}
 	c := w.claim()
 	c.Run, c.About, c.After = w.Run, splitIDs(w.About), w.After
-	c.ByOwnTime, c.Method, c.SameAs, c.BuiltAt = w.Version == 6 && c.Kind == Retract, w.Method, w.SameAs, w.BuiltAt
+	c.ByOwnTime, c.Method, c.SameAs, c.BuiltAt = w.Version >= 6 && c.Kind == Retract, w.Method, w.SameAs, w.BuiltAt
 	copy(c.Report[:], w.Report)
 	copy(c.Key[:], w.Key)
+	copy(c.Line[:], w.Line)
+	c.AfterResolve = w.AfterResolve
 	var again bytes.Buffer
 	c.encode(&again)
 	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil

@@ -1,6 +1,7 @@
 package claim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"unicode/utf8"
@@ -47,7 +48,7 @@ func (c *Claim) validate() error {
 		return err
 	}
 	if c.Version() >= 6 {
-		if err := c.validateVersion6(); err != nil {
+		if err := cmp.Or(c.validateVersion6(), c.validateVersion7()); err != nil {
 			return err
 		}
 	}
@@ -123,6 +124,18 @@ func (c *Claim) validateVersion6() error {
 		return fieldErrorf("same_as", "must be another subject")
 	case c.Verdict != "":
 		return fieldErrorf("verdict", "must be left out, since same_as is the statement")
+	}
+	return nil
+}
+
+func (c *Claim) validateVersion7() error {
+	switch {
+	case !c.Line.IsZero() && c.Kind == Relay:
+		return fieldErrorf("line", "a relay has none")
+	case !c.Line.IsZero() && c.Kind == Retract && !c.ByOwnTime:
+		return fieldErrorf("line", "a retraction that goes by its id has none")
+	case c.AfterResolve != 0 && (c.Kind != Observe || c.AfterResolve < cmp.Or(c.BuiltAt, c.At) || c.AfterResolve > MaxAt):
+		return fieldErrorf("after_resolve", "must be a time from an observation's built_at on, or else from its at")
 	}
 	return nil
 }

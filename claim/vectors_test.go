@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -42,7 +43,9 @@ func vectorClaims(t testing.TB) []Claim {
 	line.Key = DigestOf("line 2")
 	link.Kind, link.Subject, link.SameAs = Observe, "png overflow", "CVE-2031-0042"
 	retract.ByOwnTime = true
-	return append(claims, imported, line, link, retract)
+	claims = append(claims, imported, line, link, retract)
+	resolve.Line, retract.Line, withRun.AfterResolve = DigestOf("line 3"), DigestOf("line 4"), base.At+1
+	return append(claims, resolve, retract, withRun)
 }
 
 type vector struct {
@@ -79,8 +82,8 @@ func TestVectors(t *testing.T) {
 		if c.After != 0 {
 			v.Name += ", after a later clock"
 		}
-		if c.Version() == 6 {
-			v.Name += ", in version 6"
+		if c.Version() >= 6 {
+			v.Name += fmt.Sprint(", in version ", c.Version())
 		}
 		if c.Kind == Observe || c.Kind == Derive {
 			v.Finding = c.Finding().String()
@@ -92,6 +95,9 @@ func TestVectors(t *testing.T) {
 	splice := func(b []byte, from, to int, with ...byte) []byte { return slices.Concat(b[:from], with, b[to:]) }
 	version6 := func(version1 []byte, items ...byte) []byte { // with no run, about or after
 		return slices.Concat(splice(version1, 0, 2, 0x95, 6), []byte{0x60, 0x40, 0}, items)
+	}
+	version7 := func(version1 []byte, items ...byte) []byte {
+		return append(splice(version6(version1, 0x40, 0x40, 0x60, 0x60, 0), 0, 2, 0x97, 7), items...)
 	}
 	digest := append([]byte{0x50}, bytes.Repeat([]byte{7}, 16)...)
 	if _, _, err := Decode(version6(observe, slices.Concat([]byte{0x40}, digest, []byte{0x60, 0x60, 0})...)); err != nil {
@@ -134,7 +140,11 @@ func TestVectors(t *testing.T) {
 		{"a second subject beside a verdict", version6(observe, 0x40, 0x40, 0x60, 0x61, 's', 0)},
 		{"a derivation with a second subject", version6(derive, 0x40, 0x40, 0x60, 0x61, 's', 0)},
 		{"a derivation with a time of building", version6(derive, 0x40, 0x40, 0x60, 0x60, 1)},
-		{"a resolve in version 6", splice(payloads[len(payloads)-1], 2, 3, byte(Resolve))},
+		{"a resolve in version 6", splice(payloads[16], 2, 3, byte(Resolve))},
+		{"version 7 with nothing that needs it", version7(observe, 0x40, 0)},
+		{"a relay with a line", version7(payloads[1], append(slices.Clone(digest), 0)...)},
+		{"after a resolve that is earlier anyway", version7(observe, 0x40, 1)},
+		{"a derivation after a resolve", version7(derive, 0x40, 0x1b, 1, 0, 0, 0, 0, 0, 0, 0)},
 	} {
 		if _, _, err := Decode(bad.payload); err == nil {
 			t.Errorf("%s is taken", bad.name)

@@ -51,6 +51,7 @@ type Request struct {
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
 	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is withdrawn, so is this one."`
+	Line       string     `json:"line,omitempty" doc:"Any kind but a relay, up to 256 bytes: which line of which file this is. An import gives it, to know what it has published before. It changes no count. It needs feature level 4."`
 	Method     string     `json:"method,omitempty" doc:"Observations and derivations: the tool or model behind it. Up to 128 bytes once trimmed, lower-cased and put in NFC. It changes no count. It needs feature level 3."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
 	SameAs     string     `json:"same_as,omitempty" doc:"Observations only, in place of a verdict: another subject that is the same bug. The body may say why. Either order is the same finding. It needs feature level 3."`
@@ -68,37 +69,39 @@ type Request struct {
 // Claim is a claim with everything that it inherits resolved. A pending relay
 // inherits nothing yet.
 type Claim struct {
-	ID          string      `json:"id"`
-	Status      ClaimStatus `json:"status" enum:"stored,local,pending,accepted"`
-	Kind        Kind        `json:"kind" enum:"observe,relay,derive,retract,resolve"`
-	Agent       string      `json:"agent" doc:"The agent that signed it."`
-	At          time.Time   `json:"at"`
-	AcceptedAt  time.Time   `json:"accepted_at,omitzero" doc:"When this node accepted it, to a thousandth of its age. It differs between nodes, and is absent where it is not known."`
-	Parents     []string    `json:"parents"`
-	Missing     []string    `json:"missing,omitempty" doc:"The ids that a pending claim waits for."`
-	Source      string      `json:"source,omitempty" doc:"The nearest claim at or beneath this one that is no relay."`
-	AssertedBy  string      `json:"asserted_by,omitempty" doc:"The source's agent."`
-	ObservedAt  time.Time   `json:"observed_at,omitzero" doc:"The source's at."`
-	DerivedFrom []string    `json:"derived_from" doc:"The source's parents."`
-	Subject     string      `json:"subject" doc:"That of its finding."`
-	SameAs      string      `json:"same_as,omitempty" doc:"In a link: the subject that is the same bug."`
-	Verdict     string      `json:"verdict" doc:"That of its finding."`
-	Body        string      `json:"body" doc:"The source's. Empty if it was dropped or withheld."`
-	Evidence    []Evidence  `json:"evidence" doc:"The source's, less what was dropped or withheld."`
-	Confidence  *float64    `json:"confidence,omitempty" doc:"The nearest one given. Absent if there is none, or it was dropped."`
-	Drop        []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
-	Run         string      `json:"run,omitempty" doc:"The source's."`
-	Report      string      `json:"report,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
-	Key         string      `json:"key,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
-	Method      string      `json:"method,omitempty" doc:"The source's."`
-	BuiltAt     time.Time   `json:"built_at,omitzero" doc:"The source's."`
-	About       []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
-	Retracted   bool        `json:"retracted,omitzero" doc:"Its source was withdrawn. Its count does not change."`
-	WithdrawnBy Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`
-	Withheld    bool        `json:"withheld,omitzero" doc:"The authority has withheld the source's body and evidence. In a finding with no verdict the other claims lose that same body, but keep their evidence."`
-	Copies      int         `json:"copies,omitzero" doc:"In the reply to a publish: the disks on which it is known to be flushed, 1 or 2."`
-	Hops        int         `json:"hops,omitzero" doc:"The number of relays from the source to here."`
-	Revoked     bool        `json:"revoked,omitzero" doc:"It was signed under an enrolment that has been revoked."`
+	ID           string      `json:"id"`
+	Status       ClaimStatus `json:"status" enum:"stored,local,pending,accepted"`
+	Kind         Kind        `json:"kind" enum:"observe,relay,derive,retract,resolve"`
+	Agent        string      `json:"agent" doc:"The agent that signed it."`
+	At           time.Time   `json:"at"`
+	AcceptedAt   time.Time   `json:"accepted_at,omitzero" doc:"When this node accepted it, to a thousandth of its age. It differs between nodes, and is absent where it is not known."`
+	Parents      []string    `json:"parents"`
+	Missing      []string    `json:"missing,omitempty" doc:"The ids that a pending claim waits for."`
+	Source       string      `json:"source,omitempty" doc:"The nearest claim at or beneath this one that is no relay."`
+	AssertedBy   string      `json:"asserted_by,omitempty" doc:"The source's agent."`
+	ObservedAt   time.Time   `json:"observed_at,omitzero" doc:"The source's at."`
+	DerivedFrom  []string    `json:"derived_from" doc:"The source's parents."`
+	Subject      string      `json:"subject" doc:"That of its finding."`
+	SameAs       string      `json:"same_as,omitempty" doc:"In a link: the subject that is the same bug."`
+	Verdict      string      `json:"verdict" doc:"That of its finding."`
+	Body         string      `json:"body" doc:"The source's. Empty if it was dropped or withheld."`
+	Evidence     []Evidence  `json:"evidence" doc:"The source's, less what was dropped or withheld."`
+	Confidence   *float64    `json:"confidence,omitempty" doc:"The nearest one given. Absent if there is none, or it was dropped."`
+	Drop         []string    `json:"drop,omitempty" doc:"What this relay itself dropped."`
+	Run          string      `json:"run,omitempty" doc:"The source's."`
+	Report       string      `json:"report,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
+	Key          string      `json:"key,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
+	Line         string      `json:"line,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
+	Method       string      `json:"method,omitempty" doc:"The source's."`
+	BuiltAt      time.Time   `json:"built_at,omitzero" doc:"The source's."`
+	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise."`
+	About        []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
+	Retracted    bool        `json:"retracted,omitzero" doc:"Its source was withdrawn. Its count does not change."`
+	WithdrawnBy  Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`
+	Withheld     bool        `json:"withheld,omitzero" doc:"The authority has withheld the source's body and evidence. In a finding with no verdict the other claims lose that same body, but keep their evidence."`
+	Copies       int         `json:"copies,omitzero" doc:"In the reply to a publish: the disks on which it is known to be flushed, 1 or 2."`
+	Hops         int         `json:"hops,omitzero" doc:"The number of relays from the source to here."`
+	Revoked      bool        `json:"revoked,omitzero" doc:"It was signed under an enrolment that has been revoked."`
 	// Count is nil for a pending claim, and in the reply to a publish while the node catches up.
 	Count   *int   `json:"count,omitempty" doc:"The distinct origins among the observations at or beneath it."`
 	Finding string `json:"finding,omitempty" doc:"The id of its finding. Absent while it is pending."`

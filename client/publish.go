@@ -170,7 +170,7 @@ func (r Request) pinned(now time.Time) (Request, *Problem) {
 	}
 	texts := [][2]string{
 		{"kind", string(r.Kind)}, {"subject", r.Subject}, {"verdict", r.Verdict}, {"body", r.Body}, {"finding", r.Finding},
-		{"run", r.Run}, {"report", r.Report}, {"key", r.Key}, {"method", r.Method}, {"same_as", r.SameAs},
+		{"run", r.Run}, {"report", r.Report}, {"key", r.Key}, {"line", r.Line}, {"method", r.Method}, {"same_as", r.SameAs},
 	}
 	for _, e := range r.Evidence {
 		texts = append(texts, [2]string{"evidence", e.URI})

@@ -160,6 +160,7 @@ func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field("report", c.Report)
 	table.Field("key", c.Key)
 	table.Field("built at", mark(!c.BuiltAt.IsZero(), timeText(c.BuiltAt)))
+	table.Field("after resolve", mark(!c.AfterResolve.IsZero(), timeText(c.AfterResolve)))
 	table.Field("parents", c.Parents...)
 	table.Field("about", c.About...)
 	if c.Kind == client.Relay && c.Source != "" {

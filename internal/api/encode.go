@@ -52,9 +52,13 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 	o.textIfAny("run", c.Run)
 	o.textIfAny("report", c.Report)
 	o.textIfAny("key", c.Key)
+	o.textIfAny("line", c.Line)
 	o.textIfAny("method", c.Method)
 	if !c.BuiltAt.IsZero() {
 		o.time("built_at", c.BuiltAt)
+	}
+	if !c.AfterResolve.IsZero() {
+		o.time("after_resolve", c.AfterResolve)
 	}
 	if len(c.About) > 0 {
 		o.texts("about", c.About)

@@ -21,6 +21,7 @@ type request struct {
 	Run        *string           `json:"run"`
 	Report     string            `json:"report"`
 	Key        string            `json:"key"`
+	Line       string            `json:"line"`
 	Method     string            `json:"method"`
 	Subject    *string           `json:"subject"`
 	SameAs     *string           `json:"same_as"`
@@ -64,7 +65,7 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 		return c, err
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
-	c.Report, c.Key = claim.DigestOf(r.Report), claim.DigestOf(r.Key)
+	c.Report, c.Key, c.Line = claim.DigestOf(r.Report), claim.DigestOf(r.Key), claim.DigestOf(r.Line)
 	c.Method = r.Method
 	c.SameAs = orEmpty(r.SameAs)
 	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
@@ -124,6 +125,8 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 		return invalid("report", "is %d bytes; the limit is %d", len(r.Report), claim.MaxRun)
 	case len(r.Key) > claim.MaxRun:
 		return invalid("key", "is %d bytes; the limit is %d", len(r.Key), claim.MaxRun)
+	case len(r.Line) > claim.MaxRun:
+		return invalid("line", "is %d bytes; the limit is %d", len(r.Line), claim.MaxRun)
 	case kind != claim.Relay:
 		return nil
 	case r.Subject != nil:

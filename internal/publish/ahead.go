@@ -13,7 +13,7 @@ import (
 // Counts order a resolve and an observation by their dates. So a resolve from a fast clock would hide what is seen after it, and so
 // would any resolve from an observer whose clock is slow. But a node knows what it had heard by the time of a request. It dates an
 // observation just after such a resolve, and a further resolve just after such observations. A time that the agent chose never moves.
-// Nor does an observation with a built_at, which it goes by, or with a run, whose date also says which claim is the copy.
+// Nor does an observation with a built_at, which it goes by, or with a run, whose date also says which claim is the copy: see noteResolveHeard.
 
 // A date moves by whole seconds, as in a correction. So requests keep different dates, and a retry knows its earlier attempt's.
 const second = uint64(time.Second / time.Microsecond)

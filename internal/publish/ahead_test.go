@@ -34,6 +34,7 @@ func withDatingNode(t *testing.T, test func(*datingNode)) {
 		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
 			t.Fatal(err, addErr)
 		}
+		n.Store.SignersChanged()
 		n.Store.FollowLab(caughtUp{})
 		time.Sleep(time.Microsecond)
 		test(n)

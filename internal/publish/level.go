@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 // The feature levels from which every node of a lab can read a resolve, and a block of version 6.
@@ -12,7 +13,11 @@ const ResolveLevel, Version6Level = 2, 3
 // CheckLevel refuses a claim that some node of the lab may not be able to read yet.
 func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	field, what, needs := "kind", "resolve", ResolveLevel
-	if c.BuiltAt != 0 {
+	if !c.Line.IsZero() {
+		field, what, needs = "line", "it", identity.CountingLevel
+	} else if c.AfterResolve != 0 {
+		field, what, needs = "payload", "version 7", identity.CountingLevel
+	} else if c.BuiltAt != 0 {
 		field, what, needs = "built_at", "it", Version6Level
 	} else if c.Method != "" {
 		field, what, needs = "method", "it", Version6Level
@@ -55,7 +60,8 @@ func (s *sealer) signInItsForm(p *Outcome, r *Draft) error {
 
 // wasMadeOlder is wasMade for the older form of a request that is signed in version 6.
 func (s *sealer) wasMadeOlder(p *Outcome, r *Draft) (bool, error) {
-	if r.older || r.BuiltAt != 0 || r.Method != "" || r.SameAs != "" || r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
+	if r.older || r.Version() > 6 || r.BuiltAt != 0 || r.Method != "" || r.SameAs != "" ||
+		r.Kind != claim.Retract && r.Report.IsZero() && r.Key.IsZero() || !s.Registry.View().WasBelow(Version6Level) {
 		return false, nil
 	}
 	c, _, err := claim.Decode(p.block.Payload)

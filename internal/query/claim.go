@@ -45,10 +45,10 @@ type Resolved struct {
 	CopyOf Original // if it is Copied
 
 	Subject, Verdict, Body, Run string
-	Report, Key                 claim.Digest
+	Report, Key, Line           claim.Digest
 	Method                      string
 	SameAs                      string
-	BuiltAt                     uint64
+	BuiltAt, AfterResolve       uint64
 	Evidence                    []claim.Evidence
 	Confidence                  *uint16
 	Withheld                    bool // Body or Evidence is left out
@@ -125,7 +125,7 @@ func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
 	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
 	r.Report, r.Key, r.BuiltAt = source.Report, source.Key, source.BuiltAt
-	r.SameAs, r.Method = source.SameAs, source.Method
+	r.SameAs, r.Method, r.Line, r.AfterResolve = source.SameAs, source.Method, source.Line, source.AfterResolve
 	if !h.BodyDropped {
 		r.Body = source.Body
 	}

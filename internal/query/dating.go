@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -25,11 +26,14 @@ type DatedQuery struct {
 	From, To uint64
 	// Origin, if set, is whose they must be.
 	Origin string
+	// ahead dates an observation just after the resolve that it follows, if that is later.
+	ahead bool
 }
 
-// resolveTimes has the latest date of any resolve among the first so many claims of a step cache.
+// resolveTimes has the places of the resolves among the first so many claims of a step cache, and the latest date of any.
 type resolveTimes struct {
 	claims int
+	places []int
 	latest uint64
 }
 
@@ -37,7 +41,7 @@ type resolveTimes struct {
 func (d *StepCache) latestResolve() uint64 {
 	for r := &d.resolves; r.claims < len(d.Claims); r.claims++ {
 		if c := &d.Claims[r.claims]; c.Role == counting.Resolution {
-			r.latest = max(r.latest, c.At)
+			r.places, r.latest = append(r.places, r.claims), max(r.latest, c.At)
 		}
 	}
 	return d.resolves.latest
@@ -47,7 +51,11 @@ func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated
 	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
 		for i := range n {
 			c := &d.Claims[i]
-			if c.At < query.From || c.At > query.To {
+			at := c.At
+			if query.ahead && c.BuiltAt > at {
+				at = c.BuiltAt + 1
+			}
+			if at < query.From || at > query.To {
 				continue
 			}
 			if origin := v.SignerTable.Name(c.Enrolment); query.Origin == "" || origin == query.Origin {
@@ -55,7 +63,7 @@ func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated
 				if own > c.At && c.States() && !c.Observes() {
 					own = v.ownTime(&err)(c)
 				}
-				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Role == counting.Resolution, c.Seq})
+				found = append(found, Dated{origin, at, own, c.Observes(), c.Role == counting.Resolution, c.Seq})
 			}
 		}
 		return err
@@ -82,15 +90,8 @@ func (q *Queries) StatementsDated(id claim.FindingID, query DatedQuery) ([]Dated
 // or may have an observation from movedTo on.
 // It then returns the claims of them all that the query matches, and the date of their latest resolve that is not withdrawn, or 0.
 func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo uint64) (found []Dated, resolvedAt uint64, err error) {
-	err = q.Read(context.Background(), func(v *View) error {
-		if !v.Tally.AnyRetracted() {
-			return nil
-		}
-		finding, known, err := v.Index.Find(&id)
-		if !known || err != nil {
-			return err
-		}
-		stages, latest, err := v.groupResolved(finding)
+	query.ahead = true
+	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) (err error) {
 		ahead := latest >= max(1, query.From)
 		for i := 0; i < len(stages) && err == nil; i++ {
 			if s := &stages[i]; ahead || s.Number == finding && s.Last.At >= movedTo {
@@ -105,6 +106,70 @@ func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo ui
 		return err
 	})
 	return found, resolvedAt, err
+}
+
+// Overtaking is the resolves of a finding's group that are dated from some time on.
+type Overtaking struct {
+	// Dates has the latest of any, and those of all that this node is sure to have had by that time. Withdrawn ones count too.
+	Dates []uint64
+	// Heard is the date of the latest that is not withdrawn, if the node had that one by then, or else 0.
+	Heard uint64
+}
+
+// ResolvesOvertaking returns them for a time of this node's present clock. Its cost does not grow with the finding's other claims.
+func (q *Queries) ResolvesOvertaking(id claim.FindingID, at uint64) (o Overtaking, err error) {
+	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) error {
+		if latest < max(1, at) {
+			return nil
+		}
+		heard, err := v.acceptedBy(at)
+		for i := 0; i < len(stages) && err == nil; i++ {
+			err = v.WithStepCache(&stages[i], func(d *StepCache, _ int) error {
+				o.Dates = d.appendResolveDates(o.Dates, at, heard)
+				return nil
+			})
+		}
+		if len(o.Dates) > 0 && err == nil {
+			var f Finding
+			if f, _, err = v.Joining().finding(finding, false); slices.Contains(o.Dates, f.Joined().ResolvedAt) {
+				o.Heard = f.Joined().ResolvedAt
+			}
+		}
+		o.Dates = append(o.Dates, latest)
+		return err
+	})
+	return o, err
+}
+
+// appendResolveDates appends those from a time on, of the resolves below a seq.
+func (d *StepCache) appendResolveDates(dates []uint64, from, end uint64) []uint64 {
+	if d.latestResolve() < from {
+		return dates
+	}
+	for _, place := range d.resolves.places {
+		if c := &d.Claims[place]; c.At >= from && c.Seq < end {
+			dates = append(dates, c.At)
+		}
+	}
+	return dates
+}
+
+// withGroupResolved calls fn with what groupResolved gives, unless the finding is not held or the store has no resolve.
+func (q *Queries) withGroupResolved(id claim.FindingID, fn func(v *View, finding uint64, stages []Stage, latest uint64) error) error {
+	return q.Read(context.Background(), func(v *View) error {
+		if !v.Tally.AnyRetracted() {
+			return nil
+		}
+		finding, known, err := v.Index.Find(&id)
+		if !known || err != nil {
+			return err
+		}
+		stages, latest, err := v.groupResolved(finding)
+		if err != nil {
+			return err
+		}
+		return fn(v, finding, stages, latest)
+	})
 }
 
 // groupResolved returns a finding and those that are joined with it, and their latestResolve.
@@ -132,9 +197,15 @@ func (v *View) groupResolved(finding uint64) (stages []Stage, latest uint64, err
 
 // HeardBy returns a test of whether this node is sure to have accepted a claim by a time of its present clock.
 func (q *Queries) HeardBy(at uint64) (func(Dated) bool, error) {
-	point, _ := q.Arrivals.Around(time.UnixMicro(int64(at)))
 	return Answer(context.Background(), q, func(v *View) (func(Dated) bool, error) {
-		mark, err := v.MarkBefore(point.End)
-		return func(c Dated) bool { return c.seq < mark.Claims }, err
+		heard, err := v.acceptedBy(at)
+		return func(c Dated) bool { return c.seq < heard }, err
 	})
+}
+
+// acceptedBy returns a seq below which this node is sure to have had every claim by a time of its present clock.
+func (v *View) acceptedBy(at uint64) (uint64, error) {
+	point, _ := v.Arrivals.Around(time.UnixMicro(int64(at)))
+	mark, err := v.MarkBefore(point.End)
+	return mark.Claims, err
 }

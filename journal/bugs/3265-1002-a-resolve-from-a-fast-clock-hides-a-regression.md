@@ -9,6 +9,8 @@ Found by a model that tested from outside. A resolve hides a later regression if
 
 **Cause:** a resolve and an observation are ordered by their dates alone.
 
-**Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md). That entry has what is left: an observation with `at`, `built_at` or a `run`, or from a node that has yet to hear of the resolve.
+**Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md).
 
-**Test.** `TestASightingFollowsTheResolveThatItsNodeHadHeard`.
+That left an observation with a `built_at` or a `run`, and so every imported log (3265b). The node now signs into such a claim the date of the resolve that it had heard. That entry has what is left.
+
+**Test.** `TestASightingFollowsTheResolveThatItsNodeHadHeard` and `TestALogOrABuildFollowsTheResolveThatItsNodeHadHeard`.

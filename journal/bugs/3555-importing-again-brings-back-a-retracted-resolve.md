@@ -16,3 +16,7 @@ dates the line anew, and it is another resolve.
 **Fix.** [Each line of an unchanged file is the same request](../design/an-unchanged-file-is-one-request.md) at every import.
 
 **Test.** `TestASecondImportBringsBackNothingThatWasRetracted` and `TestASecondImportOfAnUnchangedFileChangesNoCount`.
+
+## A file that is dated ahead (3555b)
+
+A resolve was looked for among the claims since its file's date, so one from the future was new at each import. [Each claim records its place in its file](../design/an-unchanged-file-is-one-request.md#recording-the-place) now, and that needs no clock (`TestAFileIsKnownWhateverItsDate`).

@@ -6,5 +6,7 @@ Found by a model that tested from outside. 3555 and 3556 remained after a refuse
 
 **Fix.** That holds only within one file. It was checked on real processes, and has no Go test.
 
-**Still open** for a line that is refused at each import. To renew lines only after a new retraction mended that, but bred 4730 and 4731, and was undone.
-Left to try: publish a new line first, and renew the later ones only if the node took it.
+That left a line that is refused at each import (4675b). To renew lines only after a new retraction mended that, but bred 4730 and 4731, and was undone.
+[Each claim records its place in its file](../design/an-unchanged-file-is-one-request.md#recording-the-place) now, and a line whose claim is held is never made again.
+
+**Test.** `TestNoRefusedLineMakesAFilesResolveNew` and `TestALineThatIsTakenLateKeepsItsPlace`.

@@ -4,6 +4,6 @@ Found by a model that tried to break this release's fixes. The file's lone obser
 
 **Cause.** A file is known by its observations, since the fix of 4731.
 
-**Not fixed yet.** Left to try: know it by a resolve of the file's own date too.
+**Fix.** [Each claim records its place in its file](../design/an-unchanged-file-is-one-request.md#recording-the-place), so the resolve is known by itself, and the expired line before it is not made again.
 
-Its case is in `test/open`.
+**Test.** `TestAFilesResolveOutlastsItsExpiredLines`.

@@ -23,11 +23,17 @@ A resolve passes only observations that were moved so, past a live resolve. So a
 - We moved observations with a run too. But that date also says which claim is the copy. Following the run's original made racing imports count 2. Following every moved run made dates ratchet (4677),
   and copies that were not moved came first (4670). So runs are not moved.
 
+## Runs and builds
+
+These keep their dates, and gain the first option's mark after all, as `after_resolve` in [version 7 of blocks](an-unchanged-file-is-one-request.md#recording-the-place). A build gets it if the node had the resolve by its `built_at`.
+The index stores it in place of `built_at`, so no rule of counting changes, and none is dearer. The node goes over a finding's resolves, and not its claims as the draft did.
+A retry tries the date of each resolve that the node had, and of the latest. If the group has parted since, it is a second message.
+
 ## Cost, and what is left
 
 - Such an observation's `at` is as wrong as the resolve's. If the resolve is then retracted, no other closes the bug before that date. To move that one too would hide the crashes of new builds (3753).
 - In a lab that has any resolve or retraction, each undated observation looks its finding up. It scans the finding only while a resolve is ahead. We did not time this.
-- A resolve that is ahead still hides an observation with `at`, `built_at` or a `run`, and so every imported log. Left to try: the second option.
+- A resolve that is ahead still hides an observation with `at`, whose id must not depend on the node. So it does a true `built_at` on the fast node itself, which dates its arrivals by the same clock.
 - It also hides one whose node had not heard of it. Two histories give the same claims: in a split a bug is seen and then resolved; or it is resolved by a fast clock and then seen.
 
 Topic: Counting

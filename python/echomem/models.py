@@ -159,6 +159,8 @@ class Claim(View):
     built_at: datetime | None = None
     method: str | None = None
     same_as: str | None = None
+    line: str | None = None
+    after_resolve: datetime | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -192,7 +192,7 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 // state puts an observation or derivation in its finding, which it may start.
 func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
-	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.BuiltAt, run != 0
+	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.Reopens(), run != 0
 	s.Method = methodOf(r, &e.Claim)
 	s.ReportRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report)
 	s.KeyRef = s.ReportRef

@@ -257,7 +257,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	key, keyErr := a.w.Digest(kept.KeyRef)
 	err = cmp.Or(err, reportErr, keyErr)
 	a.expect(report == h.Report && key == h.Key || err != nil, "its report or its key is not the one that it signed")
-	a.expect(kept.BuiltAt == h.BuiltAt || err != nil, "its built_at is not the one that it signed")
+	a.expect(kept.BuiltAt == h.Reopens() || err != nil, "its built_at is not the one that it signed")
 	a.expect(kept.Method == methodOf(r, &h.Claim) || err != nil, "its method is not the one that it signed")
 	a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's")
 	if err != nil || r.Starts() {

@@ -37,7 +37,7 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 	now := time.Now()
 	var order []int
 	for i, item := range round {
-		if item.Request != nil && !item.again {
+		if item.Request != nil || !item.place.IsZero() { // so that one line's date gives the others'
 			order = append(order, i)
 		}
 	}
@@ -66,7 +66,9 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 			}
 			c.begin(item.read, news)
 		}
-		round[i].date, round[i].again = c.next, c.fixed
+		if !item.again {
+			round[i].date, round[i].again = c.next, c.fixed
+		}
 		if item.observed == nil {
 			c.next = c.next.Add(time.Microsecond)
 		}

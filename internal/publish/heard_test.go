@@ -1,0 +1,63 @@
+package publish
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+)
+
+func builtAt(at time.Time) claim.Claim {
+	c := sighting
+	c.BuiltAt = uint64(at.UnixMicro())
+	return c
+}
+
+func TestALogOrABuildFollowsTheResolveThatItsNodeHadHeard(t *testing.T) {
+	for name, crash := range map[string]func() claim.Claim{
+		"log":   func() claim.Claim { return logOf(fmt.Sprint(time.Now().UnixMicro())) },
+		"build": func() claim.Claim { return builtAt(time.Now()) },
+	} {
+		withDatingNode(t, func(n *datingNode) {
+			old := crash()
+			fix := resolveOf(n.say(n.ann, in(0, old)))
+			n.say(n.bob, in(5*time.Minute, fix))
+			n.say(n.ann, in(0, old))
+			n.want("after the old "+name, 1, 0)
+			sent := map[claim.ID]Draft{}
+			for range 4 {
+				draft := in(0, crash())
+				sent[n.say(n.ann, draft)] = draft
+				n.want("after a new "+name, 1, 1)
+				n.say(n.ann, in(0, fix))
+				n.want("after the resolve of a new "+name, 1, 0)
+			}
+			for id, draft := range sent {
+				if n.say(n.ann, draft) != id || n.say(n.ann, Draft{Claim: draft.Claim, Dated: true}) != id {
+					t.Errorf("a retry of %v is another claim", id)
+				}
+			}
+		})
+	}
+}
+
+func TestABuildFollowsAResolveWhoseDateHasSincePassed(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		n.say(n.bob, in(time.Minute, resolveOf(n.say(n.ann, in(0, sighting)))))
+		fixed := builtAt(time.Now())
+		time.Sleep(2 * time.Minute)
+		n.say(n.ann, in(0, fixed))
+		n.want("after its crash", 1, 1)
+	})
+}
+
+func TestNoNewLogFollowsARetractedResolve(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		fix := resolveOf(n.say(n.ann, in(0, sighting)))
+		n.say(n.bob, in(0, retractionOf(n.say(n.bob, in(5*time.Minute, fix)))))
+		n.say(n.ann, in(0, logOf("1")))
+		n.say(n.bob, in(0, fix))
+		n.want("after a resolve with the right date", 1, 0)
+	})
+}
