@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,9 @@ func exportProof(s *session, finding, path string) error {
 	}
 	if exported.Withheld > 0 {
 		s.note("Whoever gets this file can read the text of %s.", terminal.Plural(exported.Withheld, "withheld claim"))
+	}
+	if others := exported.OtherSubjects(); len(others) > 0 {
+		s.note("It also has claims about %s, such as %q. To read them all, add --claims to `echomem verify`.", terminal.Plural(len(others), "other subject"), others[0])
 	}
 	return s.answer(exported, exported.View, func() {
 		s.print("Exported a proof of count %d, with %s and %s.", exported.Count, terminal.Plural(exported.Blocks, "block"), terminal.Plural(exported.Records, "record"))
@@ -78,7 +82,7 @@ func readProof(path string) ([]byte, error) {
 }
 
 // verifyProof is `verify FILE`.
-func verifyProof(cmd *cobra.Command, path, trust string, asJSON bool) error {
+func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims bool) error {
 	authority, err := proof.ParseAuthority(trust)
 	if err != nil {
 		return fmt.Errorf("--trust: %w", err)
@@ -92,8 +96,14 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON bool) error {
 		return fmt.Errorf("%s is not verified: %w", path, err)
 	}
 	out := cmd.OutOrStdout()
+	if !withClaims {
+		report.Claims = nil
+	}
 	if asJSON {
-		return terminal.JSON(out, report)
+		return terminal.JSON(out, struct {
+			proof.Report
+			Claims []proof.Claim `json:"claims,omitempty"`
+		}{report, report.Claims})
 	}
 	terminal.Printf(out, "Sound: count %d, on %s. Open count %d.", report.Count, terminal.Plural(report.Nodes, "node"), report.OpenCount)
 	terminal.Printf(out, "finding  %s", report.Finding)
@@ -109,5 +119,34 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON bool) error {
 		terminal.Printf(out, "witness  %s  %s", w.ID, w.Origin)
 	}
 	terminal.Printf(out, "%s", report.Caveat)
+	for _, c := range report.Claims {
+		printProofClaim(out, c)
+	}
 	return nil
+}
+
+func printProofClaim(out io.Writer, c proof.Claim) {
+	text := func(name, value string) {
+		if value != "" {
+			terminal.Printf(out, "  %-8s %s", name, value)
+		}
+	}
+	terminal.Printf(out, "")
+	terminal.Printf(out, "%-10s %s", c.Kind, c.ID)
+	terminal.Printf(out, "  by       %s, on %s, at %s", c.Agent, c.Node, timeText(c.At))
+	for _, parent := range c.Parents {
+		terminal.Printf(out, "  parent   %s", parent)
+	}
+	text("subject", c.Subject)
+	text("same as", c.SameAs)
+	text("verdict", c.Verdict)
+	text("run", c.Run)
+	text("method", c.Method)
+	for line := range strings.Lines(c.Body) {
+		text("body", strings.TrimSuffix(line, "\n"))
+	}
+	for _, e := range c.Evidence {
+		text("evidence", e.URI)
+		text("sha256", e.SHA256)
+	}
 }

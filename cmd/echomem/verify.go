@@ -17,6 +17,7 @@ func newVerifyCommand() *cobra.Command {
 	var (
 		dir, trust string
 		asJSON     bool
+		withClaims bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify {--dir NODE_DIR | FILE --trust KEY}",
@@ -28,7 +29,7 @@ func newVerifyCommand() *cobra.Command {
 		ValidArgsFunction: completeFiles,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 && dir == "" {
-				return verifyProof(cmd, args[0], trust, asJSON)
+				return verifyProof(cmd, args[0], trust, asJSON, withClaims)
 			}
 			if len(args) == 1 || dir == "" {
 				return errors.New("give either --dir NODE_DIR, or FILE and --trust KEY")
@@ -63,6 +64,8 @@ func newVerifyCommand() *cobra.Command {
 	cmd.Flags().String("data", "", "as given to serve, if it was")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&trust, "trust", "", "with FILE: the lab's key, which is the authority in a node's status")
+	cmd.Flags().BoolVar(&withClaims, "claims", false, "with FILE: print the text of every claim in it")
+	cmd.MarkFlagsMutuallyExclusive("claims", "dir")
 	cmd.MarkFlagsMutuallyExclusive("trust", "dir")
 	cmd.MarkFlagsMutuallyExclusive("trust", "data")
 	return cmd

@@ -32,6 +32,8 @@ type Report struct {
 	Records   int              `json:"records"`
 	Authority string           `json:"authority"`
 	Caveat    string           `json:"caveat"`
+	// Claims has one for each block.
+	Claims []Claim `json:"-"`
 }
 
 // ParseAuthority reads a key as a node's status gives it.
@@ -72,6 +74,7 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 			Finding: f.ID.String(), Subject: f.Subject, SameAs: f.SameAs, Verdict: f.Verdict, Body: f.Body,
 			Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, Witnesses: []client.Witness{},
 			Blocks: len(p.Blocks), Records: len(p.Records), Authority: hex.EncodeToString(authority[:]), Caveat: Caveat,
+			Claims: contents(claims, registry),
 		}
 		for _, w := range witnesses {
 			report.Witnesses = append(report.Witnesses, client.Witness{Origin: w.Origin, ID: w.ID.String()})

@@ -12,6 +12,6 @@ sender cannot see what leaks, and the vendor cannot read the stack or get the at
 
 **Cause:** cmd/echomem/proof.go prints no claim.
 
-**Not fixed yet.** Left to try: have `verify` print the claims, and `export` list the other subjects in the proof.
+**Fix.** `verify --claims` prints each block's signer and text, as JSON too. It decodes the blocks themselves, so it shows what a relay dropped and what the lab withholds. `export` says when a proof has other subjects.
 
-Its case is `test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py`.
+**Test.** `TestScripts/proof-claims`.
