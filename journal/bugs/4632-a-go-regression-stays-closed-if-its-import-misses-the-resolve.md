@@ -4,7 +4,9 @@ Found by a model that tested from outside. It is the rest of [3003](3003-a-go-re
 
 **Cause.** The import decides once whether a panic is a new run, by the resolve that its node has then.
 
-**Not fixed yet.** Deciding by `--built-at` alone needs no resolve, and [invented regressions](../design/dating-runs-and-builds.md). Left to try: name the second run by the line numbers, and give it whenever those differ from all that the lab holds.
-That also raises the counts of findings with no resolve, and every such import would have to read its finding.
+**Fix.** The second run is named by the line numbers, and not by the resolve. A panic gets it if those differ from all that the node holds, and its code was built after one of those was imported.
+See [dating runs and builds](../design/dating-runs-and-builds.md).
 
-Its case is `test/open/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.py`.
+**Test.** `TestScripts/import-rerun`.
+
+**What is left.** A node that lacks the old report too cannot compare them, and only importing again mends that.

@@ -4,6 +4,11 @@ Found by a model that tested from outside. It is the rest of [3003](3003-a-go-re
 
 **Cause.** Only the program's own output tells that log from the old one.
 
-**Not fixed yet.** Two rules compared the line before the panic, and both made copies count (4630, 4732). Left to try: read a whole date from that output, and hold it against the resolve.
+**Not fixed.** Two rules compared the line before the panic, and both made copies count (4630, 4732). To read a whole date there fails too, since these two give the same bytes and flags:
+
+1. The fix is reverted. On Friday the service logs `Fri Jan  8 11:00:00 up`, and panics as before: open.
+2. On Friday a job logs that line, and then prints the old panic that it was given to look at: closed.
+
+`--run` tells them apart.
 
 Its case is `test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py`.

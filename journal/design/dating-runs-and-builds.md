@@ -19,10 +19,12 @@ An open threshold counted nodes from before the resolve (3000). The figures belo
 
 `--built-at` cannot tell a new log from an old one, since importers give their own checkout's time. The log often can: the line numbers in its frames.
 They cannot be in the run, since an excerpt would then count anew, and so would every log of an earlier release. So the import records them in its evidence, and compares them with the finding's claims.
-If every claim of that run differs, and the code is no older than the resolve, the panic gets a second run, named by the first and the resolve's time.
+If every claim of that run differs, and the code is newer than one of them, the panic gets a second run, named by the first and those numbers.
 
 Whatever cannot be compared is taken for the same log. The program's line before the panic was compared too. But a copy under a heading then counted (4630), even when only its numbers might differ (4732).
-The whole file's hash was no use alone, since a log grows. A node that lacks the resolve gives no second run, and only importing again mends that (4632).
+The whole file's hash was no use alone, since a log grows.
+The second run was first named by the resolve, so a node that lacked that gave none (4632). To give it whenever the lines differ would make two agents count that race through two logs in opposite orders.
+So the code must be later than a report's import, or than its resolve. A log records only its first and last panic's numbers, so an excerpt from a third build between them can count.
 The model has no such details, so this rule was not scored.
 
 ## A fix's time
@@ -50,6 +52,6 @@ Taking each origin's latest open claim made a watch page, fall and page as one a
 ## Cost
 
 The counting rules start at feature level 4. Importing again with an older `--built-at` no longer closes anything: retract first. After a backdated resolve, a crash since then that gave no `--built-at` stays open.
-An import of a panic whose finding is resolved reads up to 20,000 of that finding's observations.
+An import of a panic with `--built-at` reads up to 20,000 of that finding's observations.
 
 Topic: Counting

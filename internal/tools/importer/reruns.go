@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -17,8 +16,8 @@ import (
 )
 
 // A panic that comes back after its fix may print the same numbers, and so have the run of a report from before. It is a rerun if its
-// code is no older than the resolve, and its setting shows that it is none of the lab's reports of that run. It then has a second run,
-// which all such reruns share until the next resolve. So they reopen the finding, and count once.
+// code is newer than such a report, and its setting shows that it is none of them. It then has a second run, named by that setting.
+// So it reopens the finding, whether or not the resolve has come yet, and its copies count once.
 
 // settingScheme starts the URI of the evidence that has a log's hash. The run and the lines follow.
 const settingScheme = "setting:"
@@ -45,19 +44,14 @@ func settingIn(evidence []client.Evidence) (run string, setting crashlog.Setting
 // reruns finds those of an import.
 type reruns struct {
 	agent  string
-	claims cache.Map[resolvedFinding, []client.Claim]
-}
-
-type resolvedFinding struct {
-	id string
-	at int64
+	claims cache.Map[claim.FindingID, []client.Claim]
 }
 
 // find gives each rerun in a round its second run. The node must take stale answers.
 func (r *reruns) find(ctx context.Context, node *client.Client, round []Item) error {
 	for i := range round {
 		item := &round[i]
-		if item.Request == nil || item.observed == nil || item.named || item.observed.BuiltAt.IsZero() {
+		if item.Request == nil || item.observed == nil || item.observed.BuiltAt.IsZero() {
 			continue
 		}
 		if run, _, _ := settingIn(item.observed.Evidence); slices.Contains(item.fileRuns, run) {
@@ -74,19 +68,16 @@ func (r *reruns) judge(ctx context.Context, node *client.Client, item *Item, run
 	request.Subject = cmp.Or(item.heldUnder[run], request.Subject)
 	for _, id := range findingsOf(&request) {
 		f, err := node.FindingNumbers(ctx, id.String())
-		if status := client.StatusCode(err); err != nil && status != http.StatusNotFound && status != http.StatusGone {
+		if isAbsent(err) {
+			continue
+		} else if err != nil {
 			return err
 		}
-		resolved := f.Joined().ResolvedAt
-		if resolved.IsZero() || request.BuiltAt.Before(resolved) {
-			continue
-		}
-		claims, err := r.claimsOf(ctx, node, resolvedFinding{id.String(), resolved.UnixMicro()})
+		claims, err := r.claimsOf(ctx, node, id)
 		if err != nil {
 			return err
 		}
-		second := runName(sha256.Sum256(fmt.Appendln(nil, run, "since", resolved.UnixMicro())))
-		if r.isRerun(&request, second, resolved, claims) {
+		if second := r.secondRun(&request, f.Joined().ResolvedAt, claims); second != "" {
 			item.fileRuns = append(item.fileRuns, second)
 			if item.heldUnder[run] != "" {
 				item.heldUnder[second] = item.heldUnder[run]
@@ -97,33 +88,57 @@ func (r *reruns) judge(ctx context.Context, node *client.Client, item *Item, run
 	return nil
 }
 
-// isRerun reports whether some claims have a request's run from before a resolve, and none of them can be of its report.
-func (r *reruns) isRerun(request *client.Request, second string, resolved time.Time, claims []client.Claim) (anyOld bool) {
+// secondRun returns a request's, or "". It has one if some claims have that already, or have its run from older code and none can be of its report.
+func (r *reruns) secondRun(request *client.Request, resolved time.Time, claims []client.Claim) string {
 	run, setting, log := settingIn(request.Evidence)
-	asReport := claim.DigestOf(run).String()
+	second := runName(sha256.Sum256(fmt.Appendln(nil, run, "at", setting.Lines)))
+	if slices.ContainsFunc(claims, naming(second)) {
+		return second
+	}
+	names, anyOlder := naming(run), false
 	for _, c := range claims {
-		recorded, theirs, _ := settingIn(c.Evidence)
-		old := cmp.Or(c.BuiltAt, c.At).Before(resolved)
-		isOwnTry := !old && !c.Retracted && !c.Revoked && c.Agent == r.agent && (c.Run == run || c.Run == second)
-		if isOwnTry || recorded != run && c.Run != run && c.Report != asReport {
+		isOwnTry := c.Agent == r.agent && c.Run == run && c.BuiltAt.UnixMicro() == request.BuiltAt.UnixMicro() && !c.Retracted && !c.Revoked
+		theirs := settingsOf(c, run)
+		if isOwnTry || theirs == nil && !names(c) {
 			continue
 		}
-		if recorded != run {
-			theirs = crashlog.Setting{}
-			if len(c.Evidence) > 0 && c.Evidence[0].URI == logScheme+run { // so its body is of this report
-				theirs = crashlog.SettingIn(c.Body)
-			}
+		if theirs == nil || slices.ContainsFunc(theirs, func(s crashlog.Setting) bool { return !setting.Differs(s) }) ||
+			slices.ContainsFunc(c.Evidence, func(e client.Evidence) bool { return e.SHA256 == log }) {
+			return ""
 		}
-		if !setting.Differs(theirs) || slices.ContainsFunc(c.Evidence, func(e client.Evidence) bool { return e.SHA256 == log }) {
-			return false
-		}
-		anyOld = anyOld || old
+		anyOlder = anyOlder || isNewer(request.BuiltAt, c, resolved)
 	}
-	return anyOld
+	if !anyOlder {
+		return ""
+	}
+	return second
+}
+
+// naming returns a test of whether a claim has a name as its run or its report.
+func naming(name string) func(client.Claim) bool {
+	asReport := claim.DigestOf(name).String()
+	return func(c client.Claim) bool { return c.Run == name || c.Report == asReport }
+}
+
+// settingsOf returns those that a claim shows for a run: of its log's last report, and of its first.
+func settingsOf(c client.Claim, run string) (settings []crashlog.Setting) {
+	if recorded, setting, _ := settingIn(c.Evidence); recorded == run {
+		settings = append(settings, setting)
+	}
+	if len(c.Evidence) > 0 && c.Evidence[0].URI == logScheme+run && c.Body != "" {
+		settings = append(settings, crashlog.SettingIn(c.Body))
+	}
+	return settings
+}
+
+// isNewer reports whether code was built after a claim was made, or a resolve lies between them. Another built_at alone
+// would not do: agents that race through one folder each give their own, and would each be first with some run.
+func isNewer(built time.Time, c client.Claim, resolved time.Time) bool {
+	return built.After(c.At) || cmp.Or(c.BuiltAt, c.At).Before(resolved) && !built.Before(resolved)
 }
 
 // claimsOf returns a finding's first observations.
-func (r *reruns) claimsOf(ctx context.Context, node *client.Client, finding resolvedFinding) ([]client.Claim, error) {
+func (r *reruns) claimsOf(ctx context.Context, node *client.Client, finding claim.FindingID) ([]client.Claim, error) {
 	const mostClaims, mostFindings = 20_000, 8
 	claims, known := r.claims[finding]
 	if known {
@@ -134,7 +149,7 @@ func (r *reruns) claimsOf(ctx context.Context, node *client.Client, finding reso
 		return nil, err
 	}
 	r.agent = status.Agent
-	for c, err := range node.AllClaims(ctx, client.ClaimQuery{Finding: finding.id, Limit: client.MaxLimit}) {
+	for c, err := range node.AllClaims(ctx, client.ClaimQuery{Finding: finding.String(), Limit: client.MaxLimit}) {
 		if err != nil {
 			return nil, err
 		} else if len(claims) == mostClaims {
