@@ -134,8 +134,8 @@ func (c *Claim) validateVersion7() error {
 		return fieldErrorf("line", "a relay has none")
 	case !c.Line.IsZero() && c.Kind == Retract && !c.ByOwnTime:
 		return fieldErrorf("line", "a retraction that goes by its id has none")
-	case c.AfterResolve != 0 && (c.Kind != Observe || c.AfterResolve < cmp.Or(c.BuiltAt, c.At) || c.AfterResolve > MaxAt):
-		return fieldErrorf("after_resolve", "must be a time from an observation's built_at on, or else from its at")
+	case c.AfterResolve != 0 && (c.Kind != Observe || c.AfterResolve < c.At || c.AfterResolve > MaxAt):
+		return fieldErrorf("after_resolve", "must be a time from at on, and only in an observation")
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ func (s *sealer) resolvesOvertaking(p *Outcome, r *Draft) (query.Overtaking, err
 	if r.Kind != claim.Observe || r.Run == "" && r.BuiltAt == 0 || r.older || s.Registry.View().Level() < identity.CountingLevel {
 		return query.Overtaking{}, nil
 	}
-	return s.Queries.ResolvesOvertaking(p.finding, cmp.Or(r.BuiltAt, r.At))
+	return s.Queries.ResolvesOvertaking(p.finding, r.At, cmp.Or(r.BuiltAt, r.At))
 }
 
 // earlierNote returns the one of some dates that an earlier attempt has as its AfterResolve, or 0.

@@ -42,16 +42,6 @@ func TestALogOrABuildFollowsTheResolveThatItsNodeHadHeard(t *testing.T) {
 	}
 }
 
-func TestABuildFollowsAResolveWhoseDateHasSincePassed(t *testing.T) {
-	withDatingNode(t, func(n *datingNode) {
-		n.say(n.bob, in(time.Minute, resolveOf(n.say(n.ann, in(0, sighting)))))
-		fixed := builtAt(time.Now())
-		time.Sleep(2 * time.Minute)
-		n.say(n.ann, in(0, fixed))
-		n.want("after its crash", 1, 1)
-	})
-}
-
 func TestNoNewLogFollowsARetractedResolve(t *testing.T) {
 	withDatingNode(t, func(n *datingNode) {
 		fix := resolveOf(n.say(n.ann, in(0, sighting)))

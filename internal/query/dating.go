@@ -108,21 +108,21 @@ func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo ui
 	return found, resolvedAt, err
 }
 
-// Overtaking is the resolves of a finding's group that are dated from some time on.
+// Overtaking is the resolves of a finding's group that are dated from a request's time on.
 type Overtaking struct {
-	// Dates has the latest of any, and those of all that this node is sure to have had by that time. Withdrawn ones count too.
+	// Dates has the latest of any, and those of all that this node is sure to have had in time. Withdrawn ones count too.
 	Dates []uint64
-	// Heard is the date of the latest that is not withdrawn, if the node had that one by then, or else 0.
+	// Heard is the date of the latest that is not withdrawn, if the node had that one in time, or else 0.
 	Heard uint64
 }
 
-// ResolvesOvertaking returns them for a time of this node's present clock. Its cost does not grow with the finding's other claims.
-func (q *Queries) ResolvesOvertaking(id claim.FindingID, at uint64) (o Overtaking, err error) {
+// ResolvesOvertaking returns them for a request. In time means by heardBy. Its cost does not grow with the finding's other claims.
+func (q *Queries) ResolvesOvertaking(id claim.FindingID, at, heardBy uint64) (o Overtaking, err error) {
 	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) error {
 		if latest < max(1, at) {
 			return nil
 		}
-		heard, err := v.acceptedBy(at)
+		heard, err := v.acceptedBy(heardBy)
 		for i := 0; i < len(stages) && err == nil; i++ {
 			err = v.WithStepCache(&stages[i], func(d *StepCache, _ int) error {
 				o.Dates = d.appendResolveDates(o.Dates, at, heard)

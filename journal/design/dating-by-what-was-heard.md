@@ -34,6 +34,8 @@ A retry tries the date of each resolve that the node had, and of the latest. If 
 - Such an observation's `at` is as wrong as the resolve's. If the resolve is then retracted, no other closes the bug before that date. To move that one too would hide the crashes of new builds (3753).
 - In a lab that has any resolve or retraction, each undated observation looks its finding up. It scans the finding only while a resolve is ahead. We did not time this.
 - A resolve that is ahead still hides an observation with `at`, whose id must not depend on the node. So it does a true `built_at` on the fast node itself, which dates its arrivals by the same clock.
+- Only a resolve that is ahead of the request's own time is followed. So code that was built before its false date, and crashes after that, stays closed. We built the rule without that condition too.
+  But a node whose clock is slow takes every right resolve for a fast one, and would reopen each for the builds just before it.
 - It also hides one whose node had not heard of it. Two histories give the same claims: in a split a bug is seen and then resolved; or it is resolved by a fast clock and then seen.
 
 Topic: Counting

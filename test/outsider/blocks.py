@@ -86,13 +86,15 @@ class Signer:
         self.curator: bool = fields.get(30, False)
 
 
-def id_of(request: Json, signer: Signer, after: int = 0) -> str:
-    """Returns the id that a request must get. Only `after` is the node's choice."""
+def id_of(request: Json, signer: Signer, after: int = 0, heard: int = 0) -> str:
+    """Returns the id that a request must get. Only `after` and `after_resolve` are the node's choice."""
     q, parents = request, sorted(set(request.get("parents", [])))
     at = micros(q.get("at") or q["default_at"])
     newest = [b"", digest(q.get("key", "")), q.get("method", ""), q.get("same_as", "")]
     built = micros(q.get("built_at"))
-    if any(newest) or built or q["kind"] == "retract":
+    if heard:
+        version = 7
+    elif any(newest) or built or q["kind"] == "retract":
         version = 6
     else:
         version = 5 if q["kind"] == "resolve" else 4 if after else 2 if q.get("run") else 1
@@ -103,9 +105,9 @@ def id_of(request: Json, signer: Signer, after: int = 0) -> str:
         [[piece["uri"], b""] for piece in q.get("evidence", [])],
         round(q["confidence"] * 10000) if "confidence" in q else None,
         sum(DROPS[part] for part in q.get("drop", [])),
-        *(0, q.get("run", ""), b"", after, *newest, built),
+        *(0, q.get("run", ""), b"", after, *newest, built, b"", heard),
     ]
-    payload = encode(items[: {1: 13, 2: 14, 4: 16, 5: 16, 6: 21}[version]])
+    payload = encode(items[: {1: 13, 2: 14, 4: 16, 5: 16, 6: 21, 7: 23}[version]])
     latest = max([after + 1 if after else at] + [clock(p) + 1 for p in parents])
     return f"{latest:016x}-{hashlib.sha256(payload).hexdigest()}"
 

@@ -17,6 +17,8 @@ class Claim:
         self.at = micros(request.get("at") or request["default_at"])
         self.own_time = after + 1 if after else self.at
         self.code_time = micros(request["built_at"]) + 1 if "built_at" in request else self.at
+        if "after_resolve" in request:
+            self.code_time = request["after_resolve"] + 1
         self.run: str = request.get("run", "")
         self.key: str = request.get("key", "")
         self.parent_ids: list[str] = sorted(set(request.get("parents", [])))

@@ -91,25 +91,33 @@ class History:
                 self.families[c.family].append(c)
 
     def _rebuild(self) -> None:
-        """Makes claims of the requests. A node may choose `after`, and correct a default time."""
-        chosen: dict[tuple[bytes, int], set[tuple[int, int]]] = defaultdict(set)
+        """Makes claims of the requests. A node may choose `after`, and correct a default time.
+
+        Where clocks are wrong, it may also say that an observation follows a resolve that is dated ahead.
+        """
+        sent = [q for e in self.events["publish"] for q in e["requests"]]
+        resolves = {micros(q.get("at") or q["default_at"]) % 10**6 for q in sent if q["kind"] == "resolve"}
+        chosen: dict[tuple[bytes, int], set[tuple[int, int, int]]] = defaultdict(set)
         for block in self.events["block"]:
             items = decode(base64.b64decode(block["payload"]))[0]
-            chosen[items[3], items[4] % 10**6].add((items[4], sum(items[15:16])))
+            chosen[items[3], items[4] % 10**6].add((items[4], sum(items[15:16]), sum(items[22:23])))
         for e in self.events["publish"]:
             signer = self.signers[e["agent"]]
             for q, family, result in zip(e["requests"], e["families"], results(e), strict=True):
                 given = micros(q.get("at") or q["default_at"])
-                tried = chosen[signer.id, given % 10**6] | {(given, 0)}
+                tried = chosen[signer.id, given % 10**6] | {(given, 0, 0)}
                 if "id" in result and result["id"] != id_of(q, signer):
-                    tried |= {(micros(result["at"]), after) for after in (0, clock(result["id"]) - 1)}
-                for at, after in tried:
-                    if at != given and not (
-                        self.wrong_clocks and "at" not in q and (at - given) % 10**6 == 0
-                    ):
+                    at, heard = micros(result["at"]), micros(result.get("after_resolve"))
+                    tried |= {(at, after, heard) for after in (0, clock(result["id"]) - 1)}
+                movable = self.wrong_clocks and "at" not in q
+                for at, after, heard in tried:
+                    if at != given and not (movable and (at - given) % 10**6 == 0):
+                        continue
+                    if heard and not (movable and heard >= at and heard % 10**6 in resolves):
                         continue
                     dated = q if at == given else q | {"at": stamp(at / 1e6)}
-                    claim_id = id_of(dated, signer, after)
+                    dated = dated | {"after_resolve": heard} if heard else dated
+                    claim_id = id_of(dated, signer, after, heard)
                     c = self.claims.setdefault(claim_id, Claim(claim_id, dated, signer, after, family))
                     self.sent[c.id] = min(e["t0"], self.sent.get(c.id, e["t0"]))
                     if result.get("id") == c.id:
