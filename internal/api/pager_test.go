@@ -349,9 +349,8 @@ func TestAnOldResolveThatJoinsUnseenIsNoRegression(t *testing.T) {
 		n.want("+bug")
 		n.unseen(func() {
 			n.see("noise", 0)
-			n.expire()
 			n.join("bug", "old")
-			n.restart(n.removeIndex)
+			n.losePlace()
 		})
 		n.want("skipping")
 	})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"regexp"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/tools/notify"
 )
 
@@ -26,10 +28,13 @@ func (n *pagedNode) resolveByFix(id string, age time.Duration) {
 	n.say(0, r)
 }
 
-// losePlace makes the pager go on from the present.
+// losePlace makes the pager go on from the present: after a drop, the node is refilled on a new disk.
 func (n *pagedNode) losePlace() {
 	n.expire()
-	n.restart(n.removeIndex)
+	var held bytes.Buffer
+	equal(n.t, "the export", n.agents[0].Export(n.t.Context(), &held), nil)
+	n.restart(func() { n.disk = disktest.New() })
+	must(n.agents[0].ImportPiece(n.t.Context(), held.Bytes()))
 }
 
 // moved stops the pager while something happens, and starts it with no place, as on another node.

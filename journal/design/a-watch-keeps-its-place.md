@@ -15,6 +15,7 @@ Where a rule must choose between a missed page and a repeated one, it repeats.
 | A node tells only flushed positions, and tells one at once after a record or a drop. An event waits at most 0.5 s for its flush. | With one watch and 125 claims a second, 994 flushes in 8 s against 376, and a median delay of 2.5 ms against 1.2 (one run, of the first draft). After a slower flush, a power cut can still lose the place. |
 | `~` before an event id starts a watch afresh at that place. | The pager writes its whole file at each such start. |
 | An event id ends with the index's name, which vouches for a place whose claim has expired. | 5 bytes in each id, of a feed too. |
+| After a rebuild, a place is known by its stamp, which is a position in the log plus the salt that it shares with a held neighbour. A watch's id also has that position, since the claims before a gap are numbered anew. | About 5 bytes in each id of a watch, and one more read of the index for each event. A foreign id of a watch passes if it falls in a gap and its stamp fits, which is under one in 3,000 of those. |
 | A watch with no file remembers what stands, and goes on as a pager does. | Memory for up to 250,000 findings. Past that, or with `--after`, it ends at a 410. |
 | One watch's events are in order, whatever their versions. Other news that seems old waits at most 15 minutes. | After a longer split, a moved pager reports that side's state. |
 | A fall by a resolve that is later than all of the reported claims does not wait. | None is known. |
@@ -42,7 +43,7 @@ Where a rule must choose between a missed page and a repeated one, it repeats.
 
 ## Left
 
-- A rebuilt index has a new name, and numbers the claims before a gap anew. A place that old is lost. The watch warns, and a follower stops. An id that named its claim's position in the log would outlast both.
+- After a rebuild, an expired place is known only by a held neighbour from the same run of the node. With none, the watch warns, and a follower stops.
 - A rebuilt or refilled node cannot tell a thinned finding from one that expired and was found again. If all of its claims are later than the pager's last heartbeat, the pager reports a fall and pages again.
 - A program that reads a `~` watch sees a thinned finding's low counts, and must ask after it. Watches share their events, so the node does not mark a replayed one.
 - A pager that is moved across a split can report that side's fall ([480](../bugs/480-one-order-for-a-findings-states.md)). The report's `connected` is then under its `roster`.

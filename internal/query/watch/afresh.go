@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"sort"
 
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -17,10 +16,13 @@ const Afresh = "~"
 // held. It needs nothing that a drop or a restart forgets: only that the id is of this store's history.
 func afreshAt(v *query.View, token string) (p position, err error) {
 	mark, rest, err := parsePlace(v, token)
+	if end := endIn(rest); errors.Is(err, query.ErrGone) && end != 0 {
+		mark, err = v.Renumber(mark, end)
+	}
 	if err != nil {
 		return p, err
 	}
-	if p.Mark, err = knownMark(v, mark.Claims); err != nil {
+	if err = p.moveTo(v, mark.Claims); err != nil {
 		return p, err
 	}
 	withdrawals, size := binary.Uvarint(rest)
@@ -33,21 +35,14 @@ func afreshAt(v *query.View, token string) (p position, err error) {
 }
 
 // parsePlace is ParseToken for an event id whose claim may have expired, and its stamp with it.
-// The name of the index, with which the id ends, then shows that it is of this history.
+// The name of the index, with which the id ends, then shows that it is of this history. After a rebuild its neighbours in the log do.
 func parsePlace(v *query.View, token string) (m ledger.Mark, rest []byte, err error) {
 	m, rest, err = v.ParseToken(token)
-	ours := bytes.HasSuffix(rest, binary.BigEndian.AppendUint32(nil, v.Index.Name()))
-	if errors.Is(err, query.ErrGone) && ours && m.Claims < v.Head.Claims && !v.HasMark(m.Claims) {
-		err = nil
+	if !errors.Is(err, query.ErrGone) {
+		return m, rest, err
 	}
-	return m, rest, err
-}
-
-// knownMark returns the mark after so many claims. If that is forgotten, it returns the one after the last held claim among them.
-func knownMark(v *query.View, claims uint64) (ledger.Mark, error) {
-	if !v.HasMark(claims) {
-		held := v.HeldBefore(claims)
-		claims = uint64(sort.Search(int(claims), func(n int) bool { return v.HeldBefore(uint64(n)) == held }))
+	if ours := bytes.HasSuffix(rest, binary.BigEndian.AppendUint32(nil, v.Index.Name())); ours && m.Claims < v.Head.Claims && !v.HasMark(m.Claims) {
+		return m, rest, nil
 	}
-	return v.MarkAt(claims)
+	return m, rest, v.CheckFitsGap(m)
 }

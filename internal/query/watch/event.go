@@ -80,7 +80,7 @@ func (w *Watch) event(v *query.View, of *effect, outdated bool) (*Event, error) 
 		of.linked = of.linked || f.Group != nil
 	}
 	if err == nil && w.at.scan == noScan {
-		w.at.Mark, err = v.MarkAt(w.at.Claims)
+		err = w.at.moveTo(v, w.at.Claims)
 	}
 	e.EventID, e.Fell = w.Position(), !is.Meets(w.query.Threshold)
 	return e, err
