@@ -10,8 +10,9 @@ import (
 // laterRecords is some that came together, and that a watch has yet to pass.
 type laterRecords struct {
 	tally.Arrival
-	before  query.RecordsMark
-	touched tally.Falling // nil if they may change any finding
+	before, after query.RecordsMark
+	touched       tally.Falling // nil if they may change any finding
+	listable      bool          // touched is yet to be worked out
 }
 
 func (r laterRecords) mayChange(finding uint64) (may bool) {
@@ -35,12 +36,15 @@ func (w *Watch) noteLaterRecords(v *query.View) (err error) {
 		var next laterRecords
 		next.Arrival, _ = recordsAfter(v, known)
 		next.before, _ = v.RecordsMark(known)
-		if after, _ := v.RecordsMark(next.Withdrawals); w.touchFew(v, next.before, after) {
-			if next.touched, err = v.TouchedBetween(next.before, after, next.Claims); err != nil {
-				return err
-			}
-		}
+		next.after, _ = v.RecordsMark(next.Withdrawals)
+		next.listable = w.touchFew(v, next.before, next.after)
 		w.ahead, known = append(w.ahead, next), next.Withdrawals
 	}
-	return nil
+	for i := 0; i < len(w.ahead) && err == nil; i++ {
+		if r := &w.ahead[i]; r.listable && !w.overdue() {
+			r.touched, err = v.TouchedBetween(r.before, r.after, r.Claims)
+			r.listable = false
+		}
+	}
+	return err
 }
