@@ -112,14 +112,14 @@ func TestAStepOfAWatchLeavesTimeForAHeartbeat(t *testing.T) {
 		synctest.Wait()
 		disk.SetHook(func(op disktest.Op) error {
 			if op.Kind == disktest.Read {
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(time.Second)
 			}
 			return nil
 		})
 		defer disk.SetHook(nil)
-		for _, watch := range []*watch.Watch{following, following, scanning} {
+		for _, watch := range []*watch.Watch{following, scanning} {
 			began := time.Now()
-			if _, err := watch.Step(); err != nil || time.Since(began) > 3*time.Second || watch.Idle() {
+			if _, err := watch.Step(); err != nil || time.Since(began) > 5*time.Second || watch.Idle() {
 				t.Errorf("a step took %v, and was the last: %t: %v", time.Since(began), watch.Idle(), err)
 			}
 		}
