@@ -6,30 +6,29 @@ import (
 )
 
 // Tally sums up some of the authority's records: when the Newest was issued, their Count, and the Sum of their ids.
-// It lets no later record make up for one that is lost.
+// It lets no other record make up for one that is lost.
 type Tally struct {
 	Newest uint64 `cbor:"1,keyasint"`
 	Count  int    `cbor:"2,keyasint"`
 	Sum    uint64 `cbor:"3,keyasint"`
 }
 
-// TallyUpTo returns that of the records that a node holds, leaving out those issued after a time.
-type TallyUpTo func(issued uint64) Tally
+// TallyUpTo returns that of the first so many records to have reached a node, leaving out those issued after a time.
+type TallyUpTo func(issued uint64, most int) Tally
 
 func (upTo TallyUpTo) all() Tally {
 	if upTo == nil {
 		return Tally{}
 	}
-	return upTo(math.MaxUint64)
+	return upTo(math.MaxUint64, math.MaxInt)
 }
 
-// lacks reports whether any record of an earlier tally is known to be gone. More than it counted may be held, since they come in any order.
+// lacks reports whether any record of an earlier tally may be gone. If none is, they came before all the others.
 func (upTo TallyUpTo) lacks(had Tally) bool {
 	if upTo == nil || had.Count == 0 {
 		return false
 	}
-	has := upTo(had.Newest)
-	return has.Count <= had.Count && has != had
+	return upTo(had.Newest, had.Count) != had
 }
 
 // LacksRecords reports whether a node that holds some has lost any that it had.

@@ -5,12 +5,12 @@ import (
 	"testing"
 )
 
-// holding has a node start with the records that were issued at some times.
+// holding has a node start with the records that were issued at some times, in their order of arrival.
 func (s *scene) holding(issued ...uint64) *scene {
 	s.start.Records = len(issued)
-	s.start.Tally = func(upTo uint64) (t Tally) {
+	s.start.Tally = func(upTo uint64, most int) (t Tally) {
 		for _, at := range issued {
-			if at <= upTo {
+			if at <= upTo && t.Count < most {
 				t = Tally{max(t.Newest, at), t.Count + 1, t.Sum + at*at}
 			}
 		}
@@ -25,9 +25,11 @@ func TestNoOtherRecordMakesUpForALostOne(t *testing.T) {
 		want error
 	}{
 		{[]uint64{10, 20, 30, 40, 50}, nil},
-		{[]uint64{10, 20, 25, 30, 40, 50, 60}, nil},
+		{[]uint64{10, 20, 30, 40, 50, 25, 60}, nil},
+		{[]uint64{50, 10, 20, 30, 40}, nil},
 		{[]uint64{10, 20, 30, 40, 60, 70}, ErrForgot},
 		{[]uint64{10, 20, 25, 40, 50}, ErrForgot},
+		{[]uint64{10, 20, 30, 40, 25, 35}, ErrForgot},
 	} {
 		s := restart().holding(10, 20, 30, 40, 50).after("then").holding(c.held...)
 		for start := range 2 {
@@ -36,7 +38,7 @@ func TestNoOtherRecordMakesUpForALostOne(t *testing.T) {
 			}
 			s.after("then")
 		}
-		if err := s.CheckRecords(s.holding(10, 20, 25, 30, 40, 50, 60, 70).start); err != nil {
+		if err := s.CheckRecords(s.holding(10, 20, 30, 40, 50, 25, 60, 70).start); err != nil {
 			t.Errorf("with %v, and then all: %v", c.held, err)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 )
 
 func tallyOf(view *identity.View) manifest.TallyUpTo {
-	return func(issued uint64) (t manifest.Tally) {
-		t.Newest, t.Count, t.Sum = view.IssuedUpTo(issued)
+	return func(issued uint64, most int) (t manifest.Tally) {
+		t.Newest, t.Count, t.Sum = view.IssuedUpTo(issued, most)
 		return t
 	}
 }
