@@ -29,4 +29,12 @@ and those that turn out stale, as in 911, end by [3524](3524-a-holder-that-slept
 Test: `TestAHolderCopiesThePendingClaimsOfANodeThatIsAway`, which then loses both first disks.
 
 **Cost.** A node with a pool reads it once more when another goes away. The copies take room in a few more pools, on disks that have [room to spare](4612-an-absent-nodes-copies-fill-a-third-disk.md). A purge while their node is away must reach every holder within a minute.
-A claim that is already before the horizon when its node goes away still has one live copy: [4614](4614-a-stale-copy-spreads.md).
+
+## One live copy of an old claim: fixed
+
+A holder could not pass on a copy from before the horizon, which may be stale ([4614](4614-a-stale-copy-spreads.md)). But it already asks the claim's node about each such copy at every cut. The answer now lists those that still wait there,
+and the holder answers for them if that node goes away. The word is kept in memory, and ends 30 s after the holder last had that node's whole log. So a holder that slept, paused or was cut off passes on nothing.
+
+Tests: `TestAHolderCopiesAnOldClaimThatStillWaitedOnItsNode` and `TestAHolderThatWasAwayGoesByNoEarlierWord`. On five real nodes the claim had two holders 20 s after its node's loss, and one before the fix.
+
+**Cost.** One more optional field in that answer, and 40 bytes of memory for each old copy. If the new holder is lost too while the node is still away, no further copy is made.

@@ -10,6 +10,8 @@ type Expired struct {
 	IDs []claim.ID
 	// Lacked are those that it does not hold, though it knows of no purge or expiry that took them.
 	Lacked []claim.ID
+	// Waiting are those that are still pending there.
+	Waiting []claim.ID
 }
 
 func (*Inquiry) kind() kind { return kindInquiry }
@@ -20,4 +22,5 @@ func (m *Inquiry) fields(c *codec) { c.ids(1, &m.IDs) }
 func (m *Expired) fields(c *codec) {
 	c.ids(1, &m.IDs)
 	c.ids(2, &m.Lacked)
+	c.ids(3, &m.Waiting)
 }

@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -104,6 +105,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 	a.listing, a.beganAt, a.roster, a.horizon = true, a.links.Now(), r.Hash, horizon
 	away := a.absence.take()
 	unheard, lacked := a.Inquiry.take()
+	leftWaiting := a.Inquiry.leftWaiting()
 	// Any other claim's own node is there to answer for it.
 	answersFor := func(p store.Pooled) bool {
 		home, _ := r.View.Node(p.Node)
@@ -128,7 +130,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 				old.push(p.Origin, p.ID)
 			case answersFor(p) && (young || listed == nil): // a node that has just lost a peer may be cut off from an old copy's parent
 				byOrigin.push(p.Origin, p.ID)
-			case young && (away[p.Node] || lacked[p.ID]):
+			case young && (away[p.Node] || lacked[p.ID]), away[p.Node] && leftWaiting(p):
 				surplus.push(p.Origin, p.ID)
 			}
 			delete(lacked, p.ID)
@@ -139,6 +141,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 		if err != nil {
 			return
 		}
+		maps.DeleteFunc(a.Inquiry.waiting, func(name string, _ []claim.ID) bool { return !away[name] && doubtful[name] == nil })
 		a.Inquiry.begin(doubtful, unheard, lacked)
 		stillOpen := a.UnderReplicated()
 		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, slices.Concat(lots(byOrigin, lot{}), lots(old, lot{old: true}), lots(surplus, lot{surplus: true})), nil

@@ -19,6 +19,7 @@ const answersInquiries = 4
 // tell its copy from the last one of a claim that still waits. So it asks the claim's own node, one node at a time.
 //
 // It also asks each new process of a node about all its copies. If the disk was put back, the holder answers for those that it lacks.
+// If the node goes away, the holder answers for the old ones that still waited there.
 //
 // Invariant: a copy goes only on that node's record of having accepted the claim. That it lacks the claim proves nothing,
 // since its disk may have been put back.
@@ -34,14 +35,18 @@ type Inquiry struct {
 	heard, hearing map[string]uint64
 	// lacked has the claims that their own nodes have lost.
 	lacked map[claim.ID]bool
-	// news is set once that has grown, or a node has restarted. processes is their sum at polledAt.
+	// waiting has, by their nodes' names, the old claims that still waited there when they were last asked about.
+	// stillWaiting gathers those of the present visit.
+	waiting      map[string][]claim.ID
+	stillWaiting []claim.ID
+	// news is set once lacked has grown, or a node has restarted. processes is their sum at polledAt.
 	news      bool
 	processes uint64
 	polledAt  time.Duration
 }
 
 func newInquiry(n node, host Host) Inquiry {
-	return Inquiry{node: n, host: host, heard: map[string]uint64{}, lacked: map[claim.ID]bool{}}
+	return Inquiry{node: n, host: host, heard: map[string]uint64{}, lacked: map[claim.ID]bool{}, waiting: map[string][]claim.ID{}}
 }
 
 // hasNews reports whether there is cause for an audit.
@@ -86,9 +91,11 @@ func (q *Inquiry) advance() {
 			name := l.Peer().Name
 			if !l.Closed() {
 				q.heard[name] = cmp.Or(q.hearing[name], q.heard[name])
+				slices.SortFunc(q.stillWaiting, claim.ID.Compare)
+				q.waiting[name] = q.stillWaiting
 			}
 			delete(q.unasked, name)
-			q.link, q.asked = nil, nil
+			q.link, q.asked, q.stillWaiting = nil, nil, nil
 		case l.Open() && q.asked == nil:
 			q.asked = q.unasked[l.Peer().Name].front(min(q.unasked[l.Peer().Name].len, peers.MaxIDs))
 			q.links.Send(l, &wire.Inquiry{IDs: q.asked}, nil)
@@ -113,7 +120,9 @@ func (q *Inquiry) Answer(l *links.Link, msg *wire.Inquiry) bool {
 		return false
 	}
 	answer := new(wire.Expired)
-	q.links.WorkFor(l, func() { answer.IDs, answer.Lacked = q.store.Outlived(msg.IDs), q.store.Unexplained(msg.IDs) }, func() { q.links.Send(l, answer, nil) })
+	q.links.WorkFor(l, func() {
+		answer.IDs, answer.Lacked, answer.Waiting = q.store.Outlived(msg.IDs), q.store.Unexplained(msg.IDs), q.pendingAmong(msg.IDs)
+	}, func() { q.links.Send(l, answer, nil) })
 	return true
 }
 
@@ -128,6 +137,8 @@ func (q *Inquiry) Answered(l *links.Link, msg *wire.Expired) bool {
 			q.news, q.lacked[id] = true, true
 		}
 	}
+	young := func(id claim.ID) bool { return id.Clock() >= q.own().Horizon }
+	q.stillWaiting = append(q.stillWaiting, slices.DeleteFunc(q.amongAsked(msg.Waiting), young)...)
 	q.unasked[l.Peer().Name].pop(len(q.asked))
 	q.asked = nil
 	if len(expired) > 0 {
