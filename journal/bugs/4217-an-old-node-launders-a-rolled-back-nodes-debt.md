@@ -17,4 +17,12 @@ refilled nodes would have shown again. So if too few would be left, those that o
 
 **Test.** `TestAnEarlierReleaseIsNotToldToCountARebootedNode`. The case holds.
 
-**Cost.** While a node is down, nodes of an earlier release leave every rebooted, upgraded node out of `connected`. Where that would take their majority, they count them as before, and so do the nodes that hear of them only that way, until the upgrade ends.
+**Cost.** While a node is down, nodes of an earlier release leave every rebooted, upgraded node out of `connected`.
+
+## Most nodes have rebooted: fixed
+
+With one node of five dead, one rolled back and one rebooted, too few were left to hide any. The node of de97a1f gave 404 at 4 of 5 for a 201.
+
+`connected` is a number, and today's rule leaves out only the one rebooted machine that has most nodes. So where hiding all would take the majority, just that machine is hidden, and the earlier release gets the same number. The same test has this.
+
+If even that would take its majority, as when more nodes die after the reboot, it counts them all until it is upgraded. To hide one then would stop its reads.

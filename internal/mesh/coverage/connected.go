@@ -32,12 +32,24 @@ type owed struct {
 
 // connect fills in Connected, given the rest of the verdict.
 func (t *Table) connect(now time.Duration, v *Verdict) {
-	owing, together, rebootedOn := 0, 0, map[string]int{}
+	owing, together, _ := t.leftOut(now, !t.duplicated)
+	v.Connected = v.Reached - owing - together
+	if !v.Ready && v.Reached > 0 && !t.roster.Self.Ephemeral { // its answers are marked as stale, and 1 then speaks only for its own log
+		v.Connected = max(v.Connected, 1)
+	}
+	if v.Connected == v.Roster && !t.inSyncSince(t.leftAt) {
+		v.Connected--
+	}
+}
+
+// leftOut counts the reached nodes that owe, and those that may owe on the machine that has most. self says whether this one is reached.
+func (t *Table) leftOut(now time.Duration, self bool) (owing, together int, machine string) {
+	rebootedOn := map[string]int{}
 	for rank := range t.entries {
 		e := &t.entries[rank]
 		reached, owes, mayOwe := e.covered(now), e.owes, e.mayOwe
 		if rank == t.roster.Rank {
-			reached, owes, mayOwe = !t.duplicated, t.owes, t.mayOwe
+			reached, owes, mayOwe = self, t.owes, t.mayOwe
 		}
 		switch {
 		case !reached || e.ephemeral:
@@ -46,16 +58,12 @@ func (t *Table) connect(now time.Duration, v *Verdict) {
 		case mayOwe:
 			host := t.roster.Nodes[rank].Host
 			rebootedOn[host]++
-			together = max(together, rebootedOn[host])
+			if rebootedOn[host] > together {
+				together, machine = rebootedOn[host], host
+			}
 		}
 	}
-	v.Connected = v.Reached - owing - together
-	if !v.Ready && v.Reached > 0 && !t.roster.Self.Ephemeral { // its answers are marked as stale, and 1 then speaks only for its own log
-		v.Connected = max(v.Connected, 1)
-	}
-	if v.Connected == v.Roster && !t.inSyncSince(t.leftAt) {
-		v.Connected--
-	}
+	return owing, together, machine
 }
 
 // Owes reports whether this node's log may lack claims that it has acknowledged, and that some other node holds.
@@ -95,20 +103,33 @@ func (t *Table) inSyncSince(at time.Duration) bool {
 const owingLevel = 4
 
 // AgesFor is Ages for a peer whose release knows a feature level. An earlier release would count a node that owes or may owe,
-// and have others count it, so it is told that the node is untrusted. If too few would be left, only those that owe are hidden.
+// and have others count it, so it is told that the node is untrusted. If too few would be left, only those that
+// Connected leaves out are hidden, which gives it the same number. If that is still too many, only those that owe are.
 func (t *Table) AgesFor(now time.Duration, level uint64) []byte {
 	if t.hides(now, level) {
 		return nil
 	}
 	if level < owingLevel {
 		doubted := t.all(t.owes || t.mayOwe, func(e *entry) bool { return e.owes || e.mayOwe })
-		for _, hidden := range []roster.Set{doubted, t.AllOwing()} {
+		for _, hidden := range []roster.Set{doubted, t.uncounted(now), t.AllOwing()} {
 			if ages := t.agesDistrusting(now, hidden); ages != nil {
 				return ages
 			}
 		}
 	}
 	return t.Ages(now)
+}
+
+// uncounted returns the nodes that owe, and those of the machine that leftOut names.
+func (t *Table) uncounted(now time.Duration) roster.Set {
+	_, together, machine := t.leftOut(now, t.Believed())
+	nodes, owing := t.roster.NewSet(), t.AllOwing()
+	for rank := range t.entries {
+		if owing.Has(rank) || together > 0 && t.roster.Nodes[rank].Host == machine {
+			nodes.Add(rank)
+		}
+	}
+	return nodes
 }
 
 // agesDistrusting is Ages with some nodes marked as untrusted. That takes them out of the reader's 45% too, so it returns nil

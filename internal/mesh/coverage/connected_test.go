@@ -126,6 +126,9 @@ func TestAnEarlierReleaseIsNotToldToCountARebootedNode(t *testing.T) {
 	if got := covered([]string{"b"}, []string{"c"}); got != "abd" {
 		t.Errorf("with c refilled as well, so that only one can be spared, it covers %s", got)
 	}
+	if got := covered([]string{"b", "c", "d"}, nil); len(got) != 3 || got[0] != 'a' {
+		t.Errorf("with three rebooted, it covers %s", got)
+	}
 }
 
 func TestARefillingNodeDoesNotCountItselfBesideOthers(t *testing.T) {
