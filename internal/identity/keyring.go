@@ -117,6 +117,7 @@ func (k *Keyring) Reload() error {
 
 // load reads a key file, unless it is unchanged since the last Reload.
 func (k *Keyring) load(path string) (loadedKey, error) {
+	const remedy = "if that file is damaged, `echomem enrol agent NAME --node NODE --replace` makes another"
 	info, err := os.Stat(path)
 	if err != nil {
 		return loadedKey{}, err
@@ -127,12 +128,14 @@ func (k *Keyring) load(path string) (loadedKey, error) {
 	}
 	key, err := ReadAgentKey(path)
 	if err != nil {
-		return loadedKey{}, err
+		return loadedKey{}, fmt.Errorf("%w; %s", err, remedy)
 	}
 	if key.enrolment.Node != k.node {
 		return loadedKey{}, fmt.Errorf("%s: agent %q is enrolled on node %q, and this is %q", path, key.Name(), key.enrolment.Node, k.node)
 	}
-	if _, err := k.registry.Add(key.Record()); err != nil {
+	if _, err := k.registry.Add(key.Record()); errors.Is(err, ErrBadRecord) {
+		return loadedKey{}, fmt.Errorf("%s: %w; %s", path, err, remedy)
+	} else if err != nil {
 		return loadedKey{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return loadedKey{info, key}, nil

@@ -69,3 +69,15 @@ func TestKeyringFollowsItsFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedKeyFileIsReportedWithItsRemedy(t *testing.T) {
+	lab, dir := identitytest.NewLab(t), t.TempDir()
+	content := lab.AddAgent("a", "here").File()
+	content[0] ^= 1
+	if err := os.WriteFile(filepath.Join(dir, "a.key"), content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := identity.OpenKeyring(dir, lab.Registry(), "here").Reload(); err == nil || !strings.Contains(err.Error(), "enrol agent NAME --node NODE --replace") {
+		t.Errorf("Reload gave %v", err)
+	}
+}
