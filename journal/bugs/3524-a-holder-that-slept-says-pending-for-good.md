@@ -21,3 +21,5 @@ Only the chosen one was built. The list is on the same disk as the pool, so a ro
 **What is left.** The copy stays until a purge if the claim's node has no such record: it has been wiped or retired, accepted the claim under an earlier release, or has accepted over 65,536 more after a wait. So does a copy of a retraction.
 
 The case of a wiped node is `test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py`.
+
+After a wipe, every disk is the same as if the parent had expired before it reached that node. The claim was then never accepted, and to discard its last copy would drop it in silence.

@@ -16,3 +16,17 @@ ErrOtherFounding tells him to do. CONTROL rekeys the machine instead.
 
 **Fix.** A retirement names its founding, and a node links with a founding that has retired it. [The design](../design/a-survivor-hands-over.md) says how it learns of that, and what keeps a rehearsal out.
 The test is `TestOnlyAStrandedSurvivorLinksWithTheFoundingThatRetiredIt`.
+
+## What is left
+
+A survivor that knows no founder's address, whose name a founder has taken, or that is in touch with most of its old lab, keeps its claims until it is rekeyed. Each holds and hears what a live node does beside a rehearsal:
+
+| The survivor | The live node |
+| --- | --- |
+| It would have to believe a founder that dials it. | It is on the small side of a split, and a rehearsal dials it. |
+| Its name has a later key in the new founding. | So has that of each live node whose name the rehearsal uses. |
+| Most of its lab runs. | So does most of the live lab. |
+
+A live node that took the word would end the live lab's keys at the heal. So only the operator's rekey moves such a machine.
+
+The case of the first is `test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py`.
