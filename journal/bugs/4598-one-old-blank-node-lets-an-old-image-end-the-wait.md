@@ -9,6 +9,11 @@ Found by a model that tested a fix from outside, before any release had it. As 4
 **Promise:** "Old and new nodes work together"; "A lab that has lost every disk answers no reads until a restore has finished".
 Cause (read, not traced): the de97a1f node admits itself beside an unproven disk, and the upgraded ones then count it as level.
 
-**Not fixed yet.** Left to try: have a blank node tell de97a1f no watermarks, as it tells 0.3.0 none. By reading, a `found` or a `restore` through the de97a1f node could then never admit it, since that needs it to meet every node.
+**Fix.** de97a1f ends a blank disk's wait on hearing that any disk is unproven. So an earlier release is told of none until the disks that have been met make up for a loss by today's rule. It takes them for untrusted, and waits too.
+To tell it no watermarks at all, as 0.3.0 is told none, was not built: no `found` or `restore` could then admit it, and two upgraded nodes on either side of it would never meet.
 
-Its case is `test/open/long/4598-one-old-blank-node-lets-an-old-image-end-the-wait.py`.
+**Test.** `TestAnEarlierReleaseHearsOfNoRebootedDiskThatCannotEndAWait`. The case gets 503.
+
+**Cost.** Two rebooted machines that reach each other only through blank nodes of de97a1f wait for `found --again`.
+
+**What is left.** By reading, if the machine on the old image runs de97a1f itself, it admits itself by that release's rule, and the others then trust it.

@@ -74,3 +74,18 @@ func TestALabOnOneMachineOutlastsARebootAndALostDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReleaseHearsOfNoRebootedDiskThatCannotEndAWait(t *testing.T) {
+	for disks, want := range map[string]int{
+		"rebooted earlier-release": 0, "rebooted blank earlier-release": 0, "blank rebooted earlier-release": 0,
+		"rebooted trusted earlier-release": 1, "rebooted rebooted earlier-release": 2,
+	} {
+		table := meeting(t, strings.Fields(disks), false)
+		if told := table.UnprovenFor(time.Hour, 3).Len(); told != want {
+			t.Errorf("%s: it hears of %d", disks, told)
+		}
+		if told := table.UnprovenFor(time.Hour, 4).Len(); told != strings.Count(disks, "rebooted") {
+			t.Errorf("%s: this release hears of %d", disks, told)
+		}
+	}
+}
