@@ -85,7 +85,7 @@ func (s *session) abandonRestores() error {
 
 func (s *session) warnOfRestore(r backup.Restored) {
 	if r.Held {
-		s.note("warning: a restore is unfinished, so the lab answers no reads. If it has stopped, run it again,\n" +
+		s.note("warning: a restore is unfinished, so the lab answers no reads. If it has stopped, run it again with all that it read,\n" +
 			"or run `echomem restore --abandon` to go on with the part that came, in which fixed bugs may be open")
 	}
 	if len(r.Revoked) > 0 {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -47,18 +49,72 @@ func TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder(t *testing.T) {
 	b.add()
 	b.expireAllBut(1)
 	b.add()
-	ctx, stop := context.WithCancel(t.Context())
-	b.atFirst("/v1/restore/frames", stop)
-	if _, err := b.sound().Restore(ctx, b.node, backup.RestoreOptions{Progress: noProgress}); err == nil {
-		t.Fatal("the first restore was not stopped")
-	}
+	copied := b.copyOfFolder()
+	b.stopARestore()
 	if r := b.restore(b.sound(), true); !r.Whole || !r.Held || !b.holdsReads() {
 		t.Errorf("reads are answered, and it restored %+v", r)
 	}
-	_, err := b.sound().Forget(t.Context(), time.Now())
+	for _, folder := range []*backup.Folder{copied, b.sound()} {
+		_, err := folder.Forget(t.Context(), time.Now())
+		must(t, err)
+	}
+	if r := b.restore(copied, false); !r.Held || !b.holdsReads() {
+		t.Errorf("after a forget in a copy reads are answered, and it restored %+v", r)
+	}
+	if r := b.restore(b.sound(), false); r.Held || b.holdsReads() || r.Accepted < 10 {
+		t.Errorf("after a forget it restored %+v", r)
+	}
+	b.wantForgotten(1)
+}
+
+func (b *backedUp) copyOfFolder() *backup.Folder {
+	dir := filepath.Join(b.TempDir(), "copy")
+	must(b.T, os.CopyFS(dir, os.DirFS(b.dir)))
+	return backup.NewFolder(dir, func(file string, cause error) { b.Error(file, cause) })
+}
+
+func (b *backedUp) wantForgotten(snapshots int) {
+	b.Helper()
+	if gone, err := b.sound().Forget(b.Context(), time.Now()); err != nil || gone.Snapshots != snapshots {
+		b.Errorf("it forgot %+v: %v", gone, err)
+	}
+}
+
+func (b *backedUp) stopARestore() {
+	ctx, stop := context.WithCancel(b.Context())
+	b.atFirst("/v1/restore/frames", stop)
+	if _, err := b.sound().Restore(ctx, b.node, backup.RestoreOptions{Progress: noProgress}); err == nil {
+		b.Fatal("the restore was not stopped")
+	}
+}
+
+func TestAnOlderCopyOfAFolderEndsNoHold(t *testing.T) {
+	b := newBackedUp(t)
+	b.observe(1, year(2020))
+	b.add()
+	older := b.copyOfFolder()
+	b.observe(10, year(2021))
+	b.add()
+	b.loseAllUnawares()
+	b.stopARestore()
+	if r := b.restore(older, false); !r.Held || !b.holdsReads() {
+		t.Errorf("reads are answered, and it restored %+v", r)
+	}
+	b.wantForgotten(0)
+	_, err := b.node.ReleaseReads(t.Context(), "")
 	must(t, err)
-	if r := b.restore(b.sound(), false); !r.Held || !b.holdsReads() {
-		t.Errorf("after a forget reads are answered, and it restored %+v", r)
+	b.add()
+	b.wantForgotten(2)
+}
+
+func TestTheLatestSnapshotEndsTheHoldOfAFolderThatHasNoOther(t *testing.T) {
+	b := newBackedUp(t)
+	b.observe(10, year(2020))
+	b.add()
+	b.loseAllUnawares()
+	b.stopARestore()
+	if r := b.restore(b.sound(), true); r.Held || b.holdsReads() {
+		t.Errorf("reads still wait, and it restored %+v", r)
 	}
 }
 

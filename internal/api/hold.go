@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"strconv"
@@ -67,7 +68,18 @@ func (s *server) holdReply(saved bool) (client.Hold, error) {
 	if !saved {
 		return client.Hold{}, cmp.Or[error](s.Store.Writable(), refuse(client.ProblemUnavailable, "this node's disk has yet to take the restore's hold"))
 	}
-	return client.Hold{Held: s.Mesh.Status().Held}, nil
+	status := s.Mesh.Status()
+	return client.Hold{Held: status.Held, Unfinished: namesOf(status.Restored, false)}, nil
+}
+
+// namesOf returns those of the restores that have ended, or else of those that have not.
+func namesOf(holds []manifest.Hold, ended bool) (names []string) {
+	for _, h := range holds {
+		if h.Ended == ended {
+			names = append(names, fmt.Sprintf("%016x", h.Name))
+		}
+	}
+	return names
 }
 
 const maxIncludedBytes = 16 << 10

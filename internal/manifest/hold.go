@@ -2,7 +2,7 @@ package manifest
 
 // Hold is what the lab knows of the latest restore of one backup. Package mesh/holds has the rules.
 type Hold struct {
-	// Name is a hash of the backup's. Began is the lab's time in microseconds, and later than that of any hold then known.
+	// Name stands for all that the restore reads. Began is the lab's time in microseconds, and later than that of any hold then known.
 	Name  uint64 `cbor:"1,keyasint"`
 	Began uint64 `cbor:"2,keyasint"`
 	// Brings spans the clocks of the claims that the lab lacked.
@@ -16,6 +16,17 @@ type Hold struct {
 	// Late is set if this node was away as the restore began. Expired is the furthest that the horizon had come when it Settled.
 	Late    bool   `cbor:"8,keyasint,omitempty"`
 	Expired uint64 `cbor:"9,keyasint,omitempty"`
+}
+
+// EncodeHolds returns the content of a file of them.
+func EncodeHolds(holds []Hold) []byte { return frame(holds) }
+
+// DecodeHolds reads that. A damaged file has none.
+func DecodeHolds(content []byte) []Hold {
+	if holds, err := unframe[[]Hold](content); err == nil {
+		return *holds
+	}
+	return nil
 }
 
 // Restored spans the clocks of the claims in the stretch that can be taken for the restore's. A Late node's stretch has all

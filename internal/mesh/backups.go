@@ -56,15 +56,6 @@ func (m *Mesh) ServeBackup(ctx context.Context, run manifest.BackupRun) {
 	}
 }
 
-func holdsOf(s Store) holds.Config {
-	return holds.Config{
-		Held: s.Manifest().Record().Holds,
-		Save: func(known []manifest.Hold) error {
-			return s.Remember(func(r *manifest.Record) { r.Holds = known })
-		},
-	}
-}
-
 // PlaceHold is holds.Place. It returns once every node within reach knows or ctx has ended, and reports whether this disk has the hold.
 func (m *Mesh) PlaceHold(ctx context.Context, name string, brings manifest.Clocks) (saved bool) {
 	return m.changeHolds(ctx, name, func(t *holds.Table) bool { return t.Place(name, brings) })

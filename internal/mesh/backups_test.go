@@ -106,3 +106,19 @@ func TestEveryNodeSavesItsHeadFromWhenARunOfABackupBegan(t *testing.T) {
 	home.mesh.ServeBackup(t.Context(), last)
 	wantSaved(last)
 }
+
+func TestTheEndOfARestoreOutlastsAReleaseThatKeepsNoHolds(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	l.start(l.nodes...)
+	home, away := l.nodes[0], l.nodes[1]
+	home.mesh.PlaceHold(t.Context(), "a backup", manifest.Clocks{})
+	l.eventually("saved", func() bool { return len(away.store.Manifest().Record().Holds) > 0 })
+	away.stop()
+	home.mesh.EndHold(t.Context(), "a backup")
+	l.must(home.store.Remember(func(r *manifest.Record) { r.Holds = nil }))
+	home.stop()
+	home.restart(false)
+	away.restart(false)
+	l.eventually("released", func() bool { return !away.mesh.Status().Held && !home.mesh.Status().Held })
+}

@@ -11,6 +11,6 @@ and are upgraded again. The third is repaired and starts. With CONTROL the two o
 
 **Cause:** de97a1f saves the manifest without Holds, so the end is forgotten, and the node that returns tells all of an open hold.
 
-**Not fixed yet.** To the others, that node looks like one that was cut off with half of a restore. The refusal names `echomem restore --abandon`, which ends it. Left to try: keep holds in a file that de97a1f leaves alone.
+**Fix.** The holds that have ended are also in `data/restored`, which de97a1f leaves alone. Open ones are not, since that release may finish their restores unnoticed.
 
-Its case is `test/open/long/4594-a-finished-restores-hold-comes-back-after-going-back.py`.
+**Test.** `TestTheEndOfARestoreOutlastsAReleaseThatKeepsNoHolds`.

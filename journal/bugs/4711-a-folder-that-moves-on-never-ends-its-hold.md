@@ -5,5 +5,6 @@ Found by a model that tested the first fix of 4592 from outside, before any rele
 **Cause.** A restore ended only the holds of the newest 16 snapshots.
 
 **Fix.** A restore of a whole folder ends those of all its snapshots. The test is `TestARestoreOfAFolderEndsTheHoldsFromBeforeAnyNumberOfRuns`.
-If a forget has deleted what the killed restore read, only `--abandon` ends the hold ([4710](4710-a-rerun-after-a-forget-serves-half-a-restore.md)). Left to try: have a forget refuse while a restore is unfinished.
-That part is open, and its case is `test/open/long/4711-a-folder-that-moves-on-never-ends-its-hold.py`.
+
+A forget could still delete what the killed restore read, and only `--abandon` then ended the hold ([4710](4710-a-rerun-after-a-forget-serves-half-a-restore.md)).
+A restore now [leaves a file in the folder](../design/holding-reads-for-a-restore.md#when-a-hold-ends), which keeps those snapshots. The test is `TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder`.

@@ -2,8 +2,6 @@
 
 Found by a model that tried to break this release's fixes. The lab then served part of the first restore, with a fixed bug open.
 
-**Cause.** A hold is named after its oldest snapshot alone.
+**Cause.** A hold was named after its oldest snapshot alone.
 
-**Not fixed yet.** Left to try: name it after its newest too.
-
-Its case is in `test/open`.
+**Fix.** A hold is [named after all the snapshots that its restore reads](../design/holding-reads-for-a-restore.md#when-a-hold-ends). The test is `TestAnOlderCopyOfAFolderEndsNoHold`.

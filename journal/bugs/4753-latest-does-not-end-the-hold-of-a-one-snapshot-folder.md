@@ -2,8 +2,6 @@
 
 Found by a model that tried to break this release's fixes. It had read everything, and warned.
 
-**Cause.** The two kinds of restore name their holds differently.
+**Cause.** The two kinds of restore named their holds differently.
 
-**Not fixed yet.** Left to try: name a hold by the snapshots that are read.
-
-Its case is in `test/open`.
+**Fix.** A hold is [named after all the snapshots that its restore reads](../design/holding-reads-for-a-restore.md#when-a-hold-ends), whatever the flags. The test is `TestTheLatestSnapshotEndsTheHoldOfAFolderThatHasNoOther`.

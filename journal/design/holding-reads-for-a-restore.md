@@ -21,11 +21,28 @@ Before its first new claim, a restore places a *hold*, and waits up to 3 s for e
 It needs the operator's token, or any agent could stop the lab. A restore with nothing to bring places none, and needs none.
 
 No time ends a hold. Each node saves the latest 16 in its manifest, one for each backup's name, and a pull begins with word of them all. So a node that was away takes the hold before the first claim, and its end after the last. The trees tell only of those that are open or have just ended.
-Holds are ordered, and all nodes forget the earliest, so a node that returns with a forgotten one places it on nobody. A folder's name is that of the oldest snapshot that is read (4592, 4710, 4711), and an export's is its time.
+Holds are ordered, and all nodes forget the earliest, so a node that returns with a forgotten one places it on nobody.
 
 The hold alone still paged all ten bugs of the case. A watch is a position in the log, so once it was let go it went through the restored claims one by one. So a node notes which stretch of its log came during a hold.
 At first a watch leapt over that, and told only the difference between its ends. That missed a live bug which was resolved and regressed meanwhile (4151). Then it passed over a finding whose claims were all older than the hold, which missed one that a heal brought meanwhile (4271).
 Now the restore gives the span of the clocks that the node lacks, before each request. A finding is passed over if it meets the threshold at neither end, and each node's latest claim in it is unchanged or in that span. A list of the ids would be exact, but there may be 200 million. A node that was away takes only the part of the span that had expired (4593).
+
+## When a hold ends
+
+It may end once some restore has read all that the killed one would have. Four ways to name a hold each stood in for that, and each bred a bug.
+
+| Named after | Wrong when | Bug |
+| --- | --- | --- |
+| The newest snapshot | `--latest` ran beside a whole restore | 4162 |
+| The oldest, and whether `--latest` was given | A forget came between two runs with `--latest` | 4592 |
+| The newest and that flag, with a run ending those of the last 16 | A forget came between, or 16 backups | 4710, 4711 |
+| The oldest that is read, and that flag | An older copy was restored, or the folder had one snapshot | 4750, 4753 |
+
+The name is now the fact itself: the sum of the hashes of the snapshots that are read. Those always follow one another, so running sums find them in any folder in one pass.
+A restore that is whole asks the node which holds are open, and ends each whose snapshots it has read. An export's name is its time.
+
+The same name is that of an empty file in the folder, which keeps those snapshots from a forget. A restore that covers it removes it, and so does the next backup once the lab has abandoned it.
+The file also tells a second run of a hold that only a cut-off node knows of. A rehearsal that is killed leaves one, which each forget then names.
 
 ## Cost
 
@@ -39,7 +56,7 @@ Now the restore gives the span of the clocks that the node lacks, before each re
 ## What is left
 
 - Nodes of the last release ignore holds, so a restore is refused while one runs beside upgraded ones. One that is down meanwhile is not held when it returns (4158).
-- A lab that goes back to the last release forgets its holds, so a node that died in mid-restore can bring one back (4594).
+- A restore that cannot write to its folder keeps no snapshot from a forget.
 - `POST /v1/blocks` places no hold by itself.
 - A rebuild of the index may number the claims afresh. A stretch is then out of place, and a watch that goes through it gets the old events.
 

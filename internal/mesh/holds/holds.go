@@ -9,6 +9,7 @@ package holds
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,8 +35,16 @@ type hold struct {
 	roster *roster.Roster
 }
 
+// numberOf returns a hold's Name. That is itself a name of the hold, in 16 hex digits.
+func numberOf(name string) uint64 {
+	if number, err := strconv.ParseUint(name, 16, 64); err == nil && len(name) == 16 {
+		return number
+	}
+	return xxhash.Sum64String(name)
+}
+
 // isOf reports whether the hold is of a named restore. No name stands for all.
-func (h *hold) isOf(name string) bool { return name == "" || h.Name == xxhash.Sum64String(name) }
+func (h *hold) isOf(name string) bool { return name == "" || h.Name == numberOf(name) }
 
 // Config is what a Table is made from.
 type Config = links.Saved[manifest.Hold]
@@ -81,7 +90,7 @@ func (t *Table) Place(name string, brings manifest.Clocks) (isNew bool) {
 		if len(t.holds) > 0 {
 			now = max(now, t.holds[len(t.holds)-1].Began+1)
 		}
-		h = t.add(xxhash.Sum64String(name), now, brings)
+		h = t.add(numberOf(name), now, brings)
 	}
 	h.Brings = h.Brings.With(brings)
 	t.saver.Hurry()

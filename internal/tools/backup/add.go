@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +75,7 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 		return Added{}, err
 	}
 	defer unlock()
+	f.noteRestored(func(name string) bool { return slices.Contains(start.Restored, name) })
 	takeTurn := sync.OnceValues(func() (func(), error) { return f.takeTurn(ctx) })
 	if last {
 		endTurn, err := takeTurn()

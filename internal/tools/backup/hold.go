@@ -18,18 +18,23 @@ const holdsLevel = 4
 
 // A hold keeps a lab from answering with half of a restore. It is placed only once there is a claim to bring.
 type hold struct {
-	node *client.Client
-	// names has the restore's own, and then those of any others that bring no more than it does.
-	names []string
+	node   *client.Client
+	source *backedUp
 	// unaware names the nodes that would ignore it, if the lab answered reads as the restore began.
 	unaware []string
 	// placed is set once the lab may have it, waived if the restore goes on without, and sentAll once there are no more claims.
 	placed, waived, sentAll bool
+	// noted is set if this run has been the first to note the restore in its source.
+	noted bool
+	// clock is that of some claim which it has brought.
+	clock uint64
+	// ended names the holds that are known to be over.
+	ended []string
 }
 
 // newHold must come before any record is restored, since those bring back a lost lab's nodes.
-func newHold(ctx context.Context, node *client.Client, start client.Status, names []string) (*hold, error) {
-	h := &hold{node: node, names: names}
+func newHold(ctx context.Context, node *client.Client, start client.Status, source *backedUp) (*hold, error) {
+	h := &hold{node: node, source: source, clock: 1}
 	if start.FeatureLevel >= holdsLevel {
 		return h, nil
 	}
@@ -57,7 +62,11 @@ func (h *hold) place(ctx context.Context, earliest, latest uint64) error {
 		return fmt.Errorf("no claim was restored: these nodes run a release that would answer with half of the restore: %s; "+
 			"upgrade each first", strings.Join(h.unaware, ", "))
 	}
-	_, err := h.node.HoldReads(ctx, h.names[0], earliest, latest)
+	if !h.placed && !h.noted {
+		h.noted = h.source.begin()
+	}
+	h.clock = max(h.clock, earliest)
+	_, err := h.node.HoldReads(ctx, h.source.name, earliest, latest)
 	switch {
 	case client.TypeOf(err) == client.ProblemNotOperator:
 		return fmt.Errorf("the lab must hold back its reads until the restore is whole: %w", err)
@@ -99,26 +108,44 @@ func (h *hold) placeFor(ctx context.Context, lines []byte) error {
 	return h.place(ctx, lacking[0].Clock(), lacking[len(lacking)-1].Clock())
 }
 
-// release ends the hold, or an earlier try's, if the restore has sent all that it could. It reports whether the lab is still held.
+// release ends the hold and any that it covers, if the restore has sent all that it could. It reports whether the lab is still held.
 func (h *hold) release(ctx context.Context) (held bool, err error) {
 	if !h.sentAll {
 		return h.placed, nil
 	}
-	for _, name := range h.names {
-		reply, err := h.node.ReleaseReads(ctx, name)
-		if !h.placed && (client.TypeOf(err) == client.ProblemNotOperator && h.answersReads(ctx) || client.StatusCode(err) == http.StatusNotFound) {
-			return false, nil
-		} else if err != nil {
-			return h.placed, err
-		} else if !reply.Held {
-			return false, nil
+	reply, err := h.end(ctx, h.source.name)
+	if !h.placed && (client.TypeOf(err) == client.ProblemNotOperator && h.answersReads(ctx) || client.StatusCode(err) == http.StatusNotFound) {
+		return false, nil
+	}
+	known := reply.Unfinished
+	for _, name := range slices.Concat(known, h.source.unfinished) {
+		if err != nil || slices.Contains(h.ended, name) || !h.source.covers(name) {
+			continue
+		} else if !slices.Contains(known, name) { // a node that is away may have it, and only a later hold of its name ends that
+			_, err = h.node.HoldReads(ctx, name, h.clock, h.clock)
+		}
+		if err == nil {
+			reply, err = h.end(ctx, name)
 		}
 	}
-	return true, nil
+	return reply.Held || err != nil && h.placed, err
+}
+
+func (h *hold) end(ctx context.Context, name string) (client.Hold, error) {
+	reply, err := h.node.ReleaseReads(ctx, name)
+	if err == nil {
+		h.ended = append(h.ended, name)
+	}
+	return reply, err
+}
+
+// isOver reports whether a named restore has been ended, or is this one and has been refused its hold.
+func (h *hold) isOver(name string) bool {
+	return slices.Contains(h.ended, name) || name == h.source.name && h.noted && !h.placed
 }
 
 // answersReads reports whether the node does, and so has no earlier try's hold to end.
 func (h *hold) answersReads(ctx context.Context) bool {
-	_, err := h.node.With(client.RetryFor(0)).Findings(ctx, client.FindingQuery{Subject: h.names[0]})
+	_, err := h.node.With(client.RetryFor(0)).Findings(ctx, client.FindingQuery{Subject: h.source.name})
 	return err == nil
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -27,7 +28,7 @@ func TestNoClaimIsRestoredWhileARunningNodeWouldIgnoreTheHold(t *testing.T) {
 			_ = json.NewEncoder(w).Encode(map[string]any{"nodes": []client.Member{{FeatureLevel: holdsLevel, Health: client.Behind}, c.other}})
 		}))
 		t.Cleanup(node.Close)
-		h, err := newHold(t.Context(), client.New(node.URL, "token"), client.Status{State: c.state, FeatureLevel: holdsLevel - 1}, []string{"a backup"})
+		h, err := newHold(t.Context(), client.New(node.URL, "token"), client.Status{State: c.state, FeatureLevel: holdsLevel - 1}, &backedUp{name: "a backup", begin: func() bool { return false }})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -40,11 +41,16 @@ func TestNoClaimIsRestoredWhileARunningNodeWouldIgnoreTheHold(t *testing.T) {
 func TestARestoreOfAFolderEndsTheHoldsFromBeforeAnyNumberOfRuns(t *testing.T) {
 	var files []string
 	for i := range 100 {
-		files = append(files, fmt.Sprintf("%s/%010d-%016x", snapshots, i+1, i))
+		files = append(files, fmt.Sprintf("%s/%010d-%x", snapshots, i+1, sha256.Sum256([]byte{byte(i)})))
 	}
-	for _, latest := range []bool{false, true} {
-		if earlier := holdNames(files[:2], latest)[0]; !slices.Contains(holdNames(files, false), earlier) {
-			t.Errorf("it leaves %s", earlier)
+	for _, read := range [][]string{files[:1], files[:2], files[1:2], files[99:], files} {
+		if got := readBy(nameOf(read), files); !slices.Equal(got, read) {
+			t.Errorf("of a restore of %v it finds %v", read, got)
+		}
+		for _, file := range read {
+			if got := readBy(nameOf(read), without(files, []string{file})); got != nil {
+				t.Errorf("without %s it finds %v", file, got)
+			}
 		}
 	}
 }
