@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
@@ -186,7 +187,7 @@ func TestALaterReleasesManifest(t *testing.T) {
 
 func TestTheLargestNoteFits(t *testing.T) {
 	const most = math.MaxInt64
-	if size := len(frame(note{Flushed{Position{most, math.MaxUint32, most, most}, Extent{most, most, most}}, most})); size > noteSize {
+	if size := len(frame(note{Flushed{Position{most, math.MaxUint32, most, most}, Extent{most, most, most}, claim.ID{1}}, most})); size > noteSize {
 		t.Errorf("it has %d bytes", size)
 	}
 }

@@ -1,7 +1,21 @@
 # K6. An export succeeds without claims that only two lost disks held
 
-It was a known limit, from the project's own journal. With two disks of three wiped, an export to a pipe or a new name has what the third holds.
+It was a known limit, from the project's own journal. With two disks of three wiped, an export to a pipe or a new name had what the third held, and exited 0.
 
-It is not fixed. Take two histories: the third node is cut off, the other two are wiped, and in only one did they confirm a claim meanwhile. Every byte that is left is the same in both. We tried to use [bookmarks](../design/lost-or-expired.md), but the one that would show the loss is lost with the claim, and an export to a pipe has no earlier file to name it. Refusing in both would fail each export after any two refills, with nothing to restore.
+**Cause.** A wiped node knew that it had lost claims, but not which. Any sound peer cleared that.
 
-Such an export deletes nothing. Whatever has seen the claim does notice: the next run of a folder fails, and `export FILE` keeps the last file.
+We first held that no program could tell, since a [bookmark](../design/lost-or-expired.md) is lost with its claims. But the manifest beside `data/` outlasts a wipe.
+
+**Fix.** A node notes there the last claim that it calls stored. After a loss it tells that id to its peers, and each that lacks the claim remembers it and tells it on. An export fails on such a node until the claim comes back, the horizon passes it, or the operator gives it up.
+
+| Other way | Why not |
+| --- | --- |
+| Compare the numbers of claims | 0.3.0 did, which [bred six bugs](../design/founding-a-lab.md). |
+| Note the log's last claim with each flush, at no cost | Nobody may have been told of it, so one wipe under load would be an alarm. |
+| Stop reads and backups too | The rest of the lab is sound, and needs its backups more than ever. A run into an existing folder has its own check. |
+
+**Cost.** Each publish that gets a 201 has one more look-up, and one write of a sector that waits for no flush.
+
+**Test.** `TestAnExportFailsWhileAClaimThatWasCalledStoredIsMissing`.
+
+**What is left (K6b).** If the publishing machine loses its whole folder, every byte that is left is the same whether or not it confirmed a claim. An earlier claim's loss is also missed if the last one survives.

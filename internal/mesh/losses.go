@@ -1,0 +1,58 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/copies"
+	"tallowreach.example/echomem/internal/mesh/losses"
+)
+
+func (m *Mesh) lossesConfig() (c losses.Config) {
+	c.Held, c.Lacks = m.store.Manifest().Record().Losses, m.lacks
+	c.Save = func(known []manifest.Loss) error {
+		return m.store.Remember(func(r *manifest.Record) { r.Losses = known })
+	}
+	return c
+}
+
+func (m *Mesh) lacks(id claim.ID) bool {
+	held, _ := m.store.Has(id) // a claim that cannot be looked for is not known to be here
+	return !held && id.Clock() >= max(m.collector.Reach(), m.collector.Abandoned())
+}
+
+// noteStored notes the last of some claims that is safe, unless it is pending and so may yet be purged.
+func (m *Mesh) noteStored(ids []claim.ID, kept []copies.Safety) {
+	for i, id := range slices.Backward(ids) {
+		if kept[i] != copies.Safe {
+			continue
+		} else if accepted, _ := m.store.Has(id); accepted {
+			m.store.Manifest().NoteStored(id)
+		}
+		return
+	}
+}
+
+// recallStored has a node whose log may have lost claims look for that one.
+func (m *Mesh) recallStored(assumeReady bool) {
+	noted := m.store.Manifest().Found().Outer.Flushed
+	if assumeReady {
+		m.giveUpLosses()
+	} else if noted != nil && noted.Stored != (claim.ID{}) && m.store.Manifest().Doubt() != nil {
+		m.input(func(now time.Duration) { m.machine.Losses(now).Hear([]manifest.Loss{{ID: noted.Stored}}) })
+	}
+}
+
+// LacksStored reports whether this node is known to lack a claim that was called stored.
+func (m *Mesh) LacksStored() bool {
+	var ids []claim.ID
+	m.input(func(now time.Duration) { ids = m.machine.Losses(now).Suspected() })
+	return slices.ContainsFunc(ids, m.lacks)
+}
+
+func (m *Mesh) giveUpLosses() {
+	clock := uint64(max(1, m.Now().UnixMicro()))
+	m.input(func(now time.Duration) { m.machine.Losses(now).GiveUp(clock) })
+}
