@@ -264,10 +264,11 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 }
 
 // checkUnchanged returns ErrBadCursor if a finding may have changed since the first page. A drop keeps
-// a finding's count, but not the claims from which an earlier count could be worked out.
+// a finding's count, but not the claims from which an earlier count could be worked out. A total's may lower the count too.
 func (r *ranking) checkUnchanged(s *Stage) error {
 	retractions, _, err := r.retractionsBetween(r.at.Claims, r.Head.Claims, 1)
 	changed := len(retractions) > 0 || s.Head.LastStep >= r.at.Claims || r.HasGapAfter(ledger.Mark{Claims: r.at.Claims})
+	changed = changed || s.Head.Floor >= r.at.Claims && r.hasHadTotal()
 	if err == nil && (changed || r.records.Withdrawals != r.SignerTable.Applied()) {
 		return ErrBadCursor
 	}

@@ -66,6 +66,8 @@ type Exported struct {
 	client.View
 }
 
+var errExpiredMeanwhile = errors.New("claims expired while it ran, and it may not have reached them. Export again")
+
 // Export writes all that the node has accepted as it begins, or fails. Pending claims are left out.
 func Export(ctx context.Context, node *client.Client, w io.Writer, progress Progress) (Exported, error) {
 	status, err := node.Status(ctx)
@@ -108,8 +110,8 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 	}))
 	if err != nil {
 		// A reply that is cut short gives no reason.
-		if now, statusErr := node.With(client.RetryFor(0)).Status(ctx); statusErr == nil && now.Horizon != nil && (status.Horizon == nil || now.Horizon.After(*status.Horizon)) {
-			err = fmt.Errorf("%w\nClaims expired while it ran, and it may not have reached them. Export again", err)
+		if now, statusErr := node.With(client.RetryFor(0)).Status(ctx); statusErr == nil && now.Expired > status.Expired {
+			err = errors.Join(err, errExpiredMeanwhile)
 		}
 		return exported, err
 	}
@@ -125,8 +127,16 @@ type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
-// ExportFile is Export to a file that appears only once it is whole and flushed, by Replace.
+// ExportFile is Export to a file that appears only once it is whole and flushed, by Replace. It begins again if a drop has cut it short.
 func ExportFile(ctx context.Context, node *client.Client, path string, progress Progress, note func(string)) (Exported, error) {
+	for try := 1; ; try++ {
+		if exported, err := exportFileOnce(ctx, node, path, progress, note); try == mostTries || !errors.Is(err, errExpiredMeanwhile) {
+			return exported, err
+		}
+	}
+}
+
+func exportFileOnce(ctx context.Context, node *client.Client, path string, progress Progress, note func(string)) (Exported, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return Exported{}, err
