@@ -16,6 +16,9 @@ type Hold struct {
 	// Late is set if this node was away as the restore began. Expired is the furthest that the horizon had come when it Settled.
 	Late    bool   `cbor:"8,keyasint,omitempty"`
 	Expired uint64 `cbor:"9,keyasint,omitempty"`
+	// Watermarks has, for some nodes, the clock up to which this one held all of their claims as the stretch began. A later claim of theirs
+	// may be a live one, and an earlier one is not. Once it is Settled, each stands in for the Latest of Restored. It is shared, and may be nil.
+	Watermarks *map[string]uint64 `cbor:"180,keyasint,omitempty"`
 }
 
 // EncodeHolds returns the content of a file of them.

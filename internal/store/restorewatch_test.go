@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -55,4 +56,18 @@ func passOverARestore(t *testing.T) {
 			t.Errorf("joined: %t: it told %q, for %q", joined, told, want)
 		}
 	}
+}
+
+func TestAWatchTellsOfABugFromANodeThatHealedDuringARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, 4)
+		s := w.open(disktest.New())
+		watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 1, Open: true}}, "")
+		must(t, err)
+		seen := w.observe(0, "healed")
+		ingest(t, s, seen, w.resolve(0, seen))
+		cutOff := map[string]uint64{seen.by.Node: seen.id.Clock() - 1}
+		watch.SetRestored([]streams.Stretch{{To: s.Head(), Latest: math.MaxUint64, LatestOf: &cutOff}})
+		w.equal("its rise and fall", len(eventsOf(t, watch)), 2)
+	})
 }

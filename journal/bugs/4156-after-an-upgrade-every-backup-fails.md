@@ -14,6 +14,8 @@ either, for good.
 
 **Not fixed.** We built a proof for nodes that place no bookmark: [a store that is still open](../design/lost-or-expired.md) has lost nothing. It ended 4063, but an upgrade restarts the node, and a snapshot of de97a1f names no opening.
 Take two histories: in one the claims expired, and in the other every node went back to an image from before them, and the horizon then passed. de97a1f records nothing in the snapshot or the store that tells them apart, and believing the second is 3200.
+We also weighed three other proofs, and built none. That the node has the snapshot's young claims fails for an image from before a backdated import. Its record of arrivals gives the claims accepted by then, but the snapshot does not say how many had been dropped.
+A bookmark for the old program's runs would help only if one came after the node's upgrade.
 The way out is one run with `--assume-expired`, which the error and the notes on upgrading name.
 
 Its case is `test/open/4156-after-an-upgrade-every-backup-fails.py`.

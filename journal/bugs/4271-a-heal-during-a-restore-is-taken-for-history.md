@@ -5,6 +5,8 @@ Found by a model that tried to break the second round of fixes, before any relea
 **Cause.** `isHistory` takes those claims for the restore's. The rule stays, since without it a restore pages every resolved bug.
 
 **Fix.** A [hold](../design/holding-reads-for-a-restore.md) records the span of the clocks that its restore brought. A watch passes over a finding only if what it gained from each node lies in that span.
-A cut-off node's bug is still passed over if it was confirmed and resolved within that very span, and its node heals during the restore.
+A bug that was confirmed and resolved within that very span was still passed over (4271b). For a node that heals, the span now [ends at its watermark](../design/holding-reads-for-a-restore.md#which-claims-may-be-live).
 
-**Test.** `TestAWatchPassesOverOnlyTheFixedBugsOfARestore`.
+**Test.** `TestAWatchPassesOverOnlyTheFixedBugsOfARestore` and `TestAWatchTellsOfABugFromANodeThatHealedDuringARestore`.
+
+**What is left (4271c).** The bug is missed if the watch's node restarts during the split, or if all its claims are dated before that began.

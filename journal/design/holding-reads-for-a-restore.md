@@ -27,6 +27,12 @@ The hold alone still paged all ten bugs of the case. A watch is a position in th
 At first a watch leapt over that, and told only the difference between its ends. That missed a live bug which was resolved and regressed meanwhile (4151). Then it passed over a finding whose claims were all older than the hold, which missed one that a heal brought meanwhile (4271).
 Now the restore gives the span of the clocks that the node lacks, before each request. A finding is passed over if it meets the threshold at neither end, and each node's latest claim in it is unchanged or in that span. A list of the ids would be exact, but there may be 200 million. A node that was away takes only the part of the span that had expired (4593).
 
+## Which claims may be live
+
+A span cannot tell a restored claim from one of the same date that a heal brings. But a node's watermark for another says when it last held all that the other had acknowledged. An older claim that comes now is no news, and a later one may be.
+So a hold saves the watermarks of the nodes that are away as it arrives, and for each that is back by its end, the span ends there (4271b). A node that was away itself saves them all, and its span reaches that far (4157b).
+It then misses a bug that others confirm and resolve meanwhile with only backdated claims, if those lie in the restore's span.
+
 ## When a hold ends
 
 It may end once some restore has read all that the killed one would have. Four ways to name a hold each stood in for that, and each bred a bug.

@@ -54,6 +54,7 @@ type Table struct {
 	links    *links.Table
 	now      func() time.Time
 	announce func()
+	coverage Coverage
 	// holds has one for each name, the earliest first.
 	holds []*hold
 	// known is a copy of those. It is shared, and so is replaced and never changed.
@@ -62,8 +63,8 @@ type Table struct {
 }
 
 // New returns a Table that calls announce when its heartbeats would say something new.
-func New(t *links.Table, kept Config, now func() time.Time, announce func()) *Table {
-	table := &Table{links: t, now: now, announce: announce, known: &kept.Held, saver: links.NewSaver(t, kept)}
+func New(t *links.Table, kept Config, coverage Coverage, now func() time.Time, announce func()) *Table {
+	table := &Table{links: t, coverage: coverage, now: now, announce: announce, known: &kept.Held, saver: links.NewSaver(t, kept)}
 	for _, h := range kept.Held {
 		h.From, h.To = min(h.From, t.Store.Head()), min(h.To, t.Store.Head())
 		table.holds = append(table.holds, &hold{Hold: h})
@@ -90,7 +91,7 @@ func (t *Table) Place(name string, brings manifest.Clocks) (isNew bool) {
 		if len(t.holds) > 0 {
 			now = max(now, t.holds[len(t.holds)-1].Began+1)
 		}
-		h = t.add(numberOf(name), now, brings)
+		h = t.add(numberOf(name), now, brings, false)
 	}
 	h.Brings = h.Brings.With(brings)
 	t.saver.Hurry()
@@ -128,11 +129,11 @@ func (t *Table) find(is func(*hold) bool) *hold {
 }
 
 // add takes a hold in place of any earlier one of its name. Those that overlap here share their stretch.
-func (t *Table) add(name, began uint64, brings manifest.Clocks) *hold {
-	h := &hold{Hold: manifest.Hold{Name: name, Began: began, Brings: brings, From: t.links.Store.Head()}}
+func (t *Table) add(name, began uint64, brings manifest.Clocks, late bool) *hold {
+	h := &hold{Hold: manifest.Hold{Name: name, Began: began, Brings: brings, From: t.links.Store.Head(), Late: late, Watermarks: t.watermarks(late)}}
 	for _, other := range t.holds {
 		if !other.Settled {
-			h.From = other.From
+			h.From, h.Watermarks = other.From, other.Watermarks
 		}
 		if other.Name == name { // a node that has missed both gets the claims of both
 			h.Brings = h.Brings.With(other.Brings)
@@ -194,8 +195,7 @@ func (t *Table) Hear(heartbeat links.Heard) {
 			t.tellAgain(t.holds...)
 			continue
 		} else if h == nil || h.Began < told.Began {
-			h = t.add(told.Name, told.Began, told.Brings)
-			h.Late = told.Ended || t.now().Sub(time.UnixMicro(int64(told.Began))) > newsFor
+			h = t.add(told.Name, told.Began, told.Brings, told.Ended || t.now().Sub(time.UnixMicro(int64(told.Began))) > newsFor)
 		}
 		h.Brings = h.Brings.With(told.Brings)
 		switch heard := t.heardOf(h); {
@@ -226,6 +226,7 @@ func (t *Table) Advance(furthest func() uint64) {
 	for _, h := range t.holds {
 		if !open && !h.Settled {
 			h.To, h.Expired, h.Settled = t.links.Store.Head(), furthest(), true
+			h.Watermarks = t.settledWatermarks(h)
 		}
 	}
 	if !slices.EqualFunc(t.holds, *t.known, func(h *hold, known manifest.Hold) bool { return h.Hold == known }) {

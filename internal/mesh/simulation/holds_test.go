@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -130,4 +131,30 @@ func TestAnOldRestorePutsOffNoCutWhileDisksAreRefilled(t *testing.T) {
 		return m
 	})
 	w.run(10 * time.Second)
+}
+
+func TestOnlyClaimsFromBeforeASplitPassForRestoredOnceItHeals(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	home, cutOff, dead := w.all[0], w.all[3], w.all[4]
+	w.run(15 * time.Second)
+	dead.kill()
+	w.split(w.isolate([]*node{cutOff}))
+	w.run(time.Minute)
+	home.input(func(now time.Duration) {
+		home.machine.Holds(now).Place("a backup", manifest.Clocks{Latest: math.MaxUint64})
+	})
+	w.run(15 * time.Second)
+	w.heal()
+	w.run(30 * time.Second)
+	home.setHold("a backup", false)
+	w.within(5*time.Second, "released", func() error { return w.allHeld(false) })
+	for n, other := range map[*node]*node{home: cutOff, cutOff: home} {
+		h := (*n.status().Restored)[0]
+		if age := time.Duration(h.Began-(*h.Watermarks)[other.peer.Name]) * time.Microsecond; age < time.Minute || age > time.Minute+5*time.Second {
+			t.Errorf("rank %d takes claims for restored until %v before the restore", n.rank, age)
+		} else if n == home && len(*h.Watermarks) != 1 {
+			t.Errorf("it doubts the claims of %v", *h.Watermarks)
+		}
+	}
 }

@@ -13,7 +13,19 @@ import (
 
 // Stretch is the claims From one seq up To another, which came during a restore. Those that it brought have clocks from Earliest to Latest.
 // Restores that overlap have the same From and To.
-type Stretch struct{ From, To, Earliest, Latest uint64 }
+type Stretch struct {
+	From, To, Earliest, Latest uint64
+	// LatestOf, unless it is nil, has another Latest for the claims that were signed on some nodes.
+	LatestOf *map[string]uint64
+}
+
+func (s *Stretch) brought(node string, clock uint64) bool {
+	latest := s.Latest
+	if s.LatestOf != nil {
+		latest = cmp.Or((*s.LatestOf)[node], latest)
+	}
+	return s.Earliest <= clock && clock <= latest
+}
 
 // SetRestored names those of the store.
 func (w *Watch) SetRestored(restored []Stretch) { w.restored = restored }
@@ -47,7 +59,7 @@ func (w *Watch) isHistory(v *query.View, finding uint64, at standing) (bool, err
 		met, before, err = at(s.From)
 	}
 	for node, share := range after {
-		brought := func(r Stretch) bool { return r.To == s.To && r.Earliest <= share.Latest && share.Latest <= r.Latest }
+		brought := func(r Stretch) bool { return r.To == s.To && r.brought(node, share.Latest) }
 		if share.Latest != before[node].Latest && !slices.ContainsFunc(w.restored, brought) {
 			return false, err
 		}
