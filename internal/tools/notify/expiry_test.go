@@ -92,3 +92,14 @@ func TestOneLooseningIsNotTakenForTwoAsItsTimeAdvances(t *testing.T) {
 		t.Error("a fall waits after a second loosening")
 	}
 }
+
+func TestNoRecordBringsBackAFindingThatHasExpired(t *testing.T) {
+	t.Parallel()
+	horizon := time.Now()
+	gone := client.Version{Horizon: horizon}
+	for at, isNews := range map[time.Time]bool{horizon.Add(-time.Minute): false, horizon.Add(time.Minute): true} {
+		if follows(client.Version{Steps: 2, Earliest: at, Latest: at, Records: 1}, gone, true) != isNews {
+			t.Errorf("a rise by claims from %v after the horizon is news: %t", at.Sub(horizon), !isNews)
+		}
+	}
+}
