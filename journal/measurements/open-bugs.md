@@ -186,7 +186,5 @@ These come from those who tested the fixes:
 - A restore without `--dir`, through a node that is catching up, may place no hold. A rerun on a held lab skips the check for old releases.
 - `keepIfClosed` depends on young claims, so nodes that mark at different moments may keep different resolves.
 - A finding with over about 130,000 observations with runs overflows the cache by which roots are judged.
-- `next` and `seen_since` differed from the model of counts on joined findings. The model may be out of date.
-- The Go client may keep fields of a half-decoded reply when it tries again.
 - `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
 - `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. 3f450bef then took random names out of an order, and 300 runs have since given one trace.
