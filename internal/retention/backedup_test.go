@@ -25,9 +25,21 @@ func TestClaimsAreUnsavedUntilEachFolderInUseHasThem(t *testing.T) {
 	n := newLoneNode(3, Cut{})
 	n.run(time.Second)
 	ago := func(d time.Duration) uint64 { return n.facts.Clock - uint64(d.Microseconds()) }
-	atLeast := n.Machine.policy.AtLeast
+	atLeast := n.policy.AtLeast
 	n.facts.BackupRuns = []manifest.BackupRun{{Folder: 1, At: ago(0), Head: 30}, {Folder: 2, At: ago(atLeast / 2), Head: 20}, {Folder: 3, At: ago(atLeast), Head: 10}}
 	if got, want := n.unsaved(&n.facts), (Unsaved{20, ago(atLeast / 2)}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
+}
+
+func TestALoneNodeThatIsBackedUpAndKeepsCrashingStillDrops(t *testing.T) {
+	n := newLoneNode(3, Cut{})
+	n.facts.Alone = true
+	n.run(2 * testGrace)
+	for range 10 {
+		n.facts.BackedUpAt = n.facts.Clock
+		n.restart()
+		n.run(testGrace / 2)
+	}
+	wantAge(t, "after ten restarts", n.run(0), time.Hour, time.Hour+testGrace)
 }
