@@ -25,14 +25,24 @@ type pace struct {
 	// waited is how much longer the pull has lately waited for blocks than it has had some, as of waitedAt.
 	// Since then it has grown with the time if trend is 1, and shrunk if it is -1.
 	waited, waitedAt, trend time.Duration
+	// place is worked out once that is too long, and placed is then set.
+	place
+	placed bool
 }
 
 // abandons brings a pull's pace up to date. It drops the link of one that has stalled or goes on for nothing, and reports whether it has.
 func (r *Repair) abandons(s *session) bool {
 	p, l, now := s.pull, s.link, r.links.Now()
 	p.waited, p.waitedAt, p.trend = max(0, p.waited+p.trend*(now-p.waitedAt)), now, -1
-	if p.expected > 0 && len(p.arrived) == 0 {
+	if (p.expected > 0 || p.role == backlog && p.state == asking && !l.Held()) && len(p.arrived) == 0 {
 		p.trend = 1
+	}
+	if p.role == backlog && r.isStarved(p) && !p.placed {
+		p.place, p.placed = r.placeFor(s), true
+	}
+	if p.earlier > 0 && r.isStarved(p) {
+		r.standBack(s)
+		return true
 	}
 	if p.termClaims >= termClaims || p.termBytes >= termBytes {
 		p.termEnds, p.termClaims, p.termBytes = now+term, 0, 0
@@ -45,5 +55,9 @@ func (r *Repair) abandons(s *session) bool {
 	return l.Closed()
 }
 
-// isStarved reports whether a backlog's peer is too slow for it to keep other pulls out.
-func (r *Repair) isStarved(p *pull) bool { return p.waited > starvedAfter<<r.search.changes }
+// isStarved reports whether a backlog's peer is too slow for it to keep other pulls out. The first node of a side waits
+// up to three times as long as the last, since the link may be quick enough once the others have left it.
+func (r *Repair) isStarved(p *pull) bool {
+	longer := 2 * starvedAfter * time.Duration(p.later) / time.Duration(p.earlier+1+p.later)
+	return p.waited > (starvedAfter+longer)<<r.search.changes
+}

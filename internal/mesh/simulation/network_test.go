@@ -34,6 +34,8 @@ type end struct {
 	admitted, closed, held, scheduled, stalled bool
 	// full is set while this end waits to be told that it has written everything.
 	full bool
+	// notedAt is when its node was last told that a frame is arriving.
+	notedAt time.Duration
 	// release ends the reader's use of the last frame.
 	release func()
 }
@@ -41,6 +43,8 @@ type end struct {
 type arrival struct {
 	at    time.Duration
 	frame []byte
+	// uncarried counts its bytes that a trunk has yet to carry.
+	uncarried int
 }
 
 func (w *world) dial(from *node, d links.Dial) {
@@ -99,10 +103,18 @@ func (e *end) send(frame []byte) {
 	n := e.node
 	n.sentBy = max(n.sentBy, w.now)
 	if n.perByte > 0 && frame != nil {
-		n.sentBy += n.perByte * time.Duration(len(frame)+blocksIn(w.decode(frame))*usualBlockBytes)
+		n.sentBy += n.perByte * time.Duration(w.sizeOf(frame))
 	}
-	far.inbox = append(far.inbox, arrival{n.sentBy + w.delay(e.node.rank, far.node.rank), bytes.Clone(frame)})
+	far.inbox = append(far.inbox, arrival{at: n.sentBy + w.delay(e.node.rank, far.node.rank), frame: bytes.Clone(frame)})
+	if frame != nil && n.trunk != far.node.trunk {
+		n.trunk.take(far, w.sizeOf(frame))
+	}
 	far.schedule()
+}
+
+// sizeOf returns the bytes that a frame would take with real blocks.
+func (w *world) sizeOf(frame []byte) int {
+	return len(frame) + blocksIn(w.decode(frame))*usualBlockBytes
 }
 
 // close resets the connection, as a node does, so what could not be sent is lost.
@@ -116,7 +128,7 @@ func (e *end) close() {
 }
 
 func (e *end) schedule() {
-	if len(e.inbox) > 0 && !e.scheduled && !e.held && !e.stalled {
+	if len(e.inbox) > 0 && e.inbox[0].uncarried == 0 && !e.scheduled && !e.held && !e.stalled {
 		e.scheduled = true
 		e.node.after(e.inbox[0].at-e.node.w.now, e.deliver)
 	}

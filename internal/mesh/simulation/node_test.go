@@ -47,6 +47,8 @@ type node struct {
 	markings       int
 	// A slow disk takes no write until thawsAt. A slow link sends a byte in perByte, and is busy until sentBy.
 	thawsAt, perByte, sentBy time.Duration
+	// trunk, if the lab has sites, carries what it sends to the others.
+	trunk *trunk
 	// poolRoom, unless it is 0, is how many claims its pool takes.
 	poolRoom int
 	// cramped is set if its disk is nearly full.
