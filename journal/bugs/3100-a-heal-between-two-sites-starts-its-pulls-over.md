@@ -15,6 +15,6 @@ processors and the disk in that time" (docs/guarantees.md).
 rivals.go (replaces) then drops it for another peer behind the same link, with all that was on its way, and the new pull lists the same ids again
 before a block comes. CONTROL=1 leaves the link unlimited.
 
-**Not fixed yet.** Left to try: let a backlog cross a shared link only a few times, and drop no pull for one that is no quicker.
+**Fix.** Nodes whose pulls across are starved [stand back](../design/standing-back.md) one by one, and pull from their own side.
 
-Its case is `test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py`.
+**Test.** `TestABacklogCrossesASharedLinkAFewTimes`, in the simulation, which now has a shared link.
