@@ -29,6 +29,8 @@ type Link struct {
 	// held is set while a job deals with the last frame, and writing until the driver has written all that was sent.
 	held, writing, awaited bool
 	heard, spoke           time.Duration
+	// arriving is set once a part of the next frame has come, and slow once any has had to be reported twice.
+	arriving, slow bool
 	// used is when anything but records last crossed it.
 	used  time.Duration
 	clock reading
@@ -97,6 +99,9 @@ func (l *Link) Writing() bool {
 	l.awaited = l.awaited || l.writing
 	return l.writing
 }
+
+// Slow reports whether a frame has taken long from its first bytes to its last. A peer that is busy only delays the first.
+func (l *Link) Slow() bool { return l.slow }
 
 // Spoke returns when the last message was sent.
 func (l *Link) Spoke() time.Duration { return l.spoke }

@@ -45,12 +45,13 @@ func (t *Table) Connected(l *Link, roundTrip time.Duration) {
 // Arriving notes that more of a message has come, so that a link which is slow to bring one is not silent.
 func (t *Table) Arriving(l *Link) {
 	l.heard, l.used = t.now, t.now
+	l.slow, l.arriving = l.slow || l.arriving, true
 	t.Host.Arriving(l)
 }
 
 // Receive notes that a message has come. It reports whether that was one for this package, and one that l's state allows.
 func (t *Table) Receive(l *Link, message wire.Message) bool {
-	l.heard = t.now
+	l.heard, l.arriving = t.now, false
 	t.noteUse(l, message)
 	switch msg := message.(type) {
 	case *wire.Unknown, *wire.Receiving:

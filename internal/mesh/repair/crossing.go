@@ -9,7 +9,7 @@ import (
 
 // The two sides of a split may share one link, across which every node would fetch the same backlog. So nodes whose pulls
 // are starved stand back one by one, the last rank first, until the rest are not. They then pull from their own side, which
-// serves what it has so far. The first of a side never stands back.
+// serves what it has so far. The first of a side keeps the pull that it has, and changes it for no other across.
 
 // A node stands back until its side has brought nothing for sideSilence, and for longestStand at most. It may be the
 // only one that can reach the other side.
@@ -18,7 +18,7 @@ const sideSilence, longestStand = 8 * time.Second, time.Minute
 // place counts the nodes of this one's side that come before and after it.
 type place struct{ earlier, later int }
 
-// stand is a time in which this node pulls only from its own side.
+// stand is a time in which this node begins pulls only from its own side.
 type stand struct {
 	// sideAt is the moment by which the sides are told apart.
 	began, sideAt time.Duration
@@ -29,15 +29,17 @@ func (r *Repair) wasBeside(peer *identity.Node, at time.Duration) bool {
 	return at <= max(r.host.Watermark(peer), r.host.CoveredAt(peer))+links.MaxSilence
 }
 
-// placeFor returns this node's place among those that may be pulling the same backlog across. It is alone if the peer is of its own side.
-func (r *Repair) placeFor(s *session) (p place) {
-	if r.wasBeside(s.link.Peer(), s.pull.began) {
-		return p
-	}
+// crosses reports whether a pull brings a backlog from the other side, and is large or slow enough to crowd a link.
+func (r *Repair) crosses(s *session) bool {
+	p := s.pull
+	return p.role == backlog && (s.link.Slow() || p.turn != unasked && r.search.large) && !r.wasBeside(s.link.Peer(), p.began)
+}
+
+func (r *Repair) placeAt(at time.Duration) (p place) {
 	all := r.links.Roster()
 	for rank := range all.Nodes {
 		switch {
-		case !r.wasBeside(&all.Nodes[rank], s.pull.began):
+		case !r.wasBeside(&all.Nodes[rank], at):
 		case rank < all.Rank:
 			p.earlier++
 		case rank > all.Rank:
@@ -47,12 +49,21 @@ func (r *Repair) placeFor(s *session) (p place) {
 	return p
 }
 
-// standBack leaves a starved pull to the earlier nodes of this side.
+// standBack leaves a starved pull to the earlier nodes of this side, if it has waited as long as its place calls for.
 func (r *Repair) standBack(s *session) {
-	r.links.Drop(s.link, "others of this side are pulling the same claims across")
-	r.stand = stand{began: r.links.Now(), sideAt: s.pull.began}
+	p := s.pull
+	if !p.placed {
+		p.place, p.placed = r.placeAt(p.began), true
+	}
+	if p.stood || p.place == (place{}) || !r.isStarved(p) {
+		return
+	}
+	p.stood, r.stand = true, stand{began: r.links.Now(), sideAt: p.began}
 	r.seek()
-	r.search.changes++
+	if p.earlier > 0 {
+		r.links.Drop(s.link, "others of this side are pulling the same claims across")
+		r.search.changes++
+	}
 }
 
 func (r *Repair) standsBack() bool {

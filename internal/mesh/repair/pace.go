@@ -25,24 +25,20 @@ type pace struct {
 	// waited is how much longer the pull has lately waited for blocks than it has had some, as of waitedAt.
 	// Since then it has grown with the time if trend is 1, and shrunk if it is -1.
 	waited, waitedAt, trend time.Duration
-	// place is worked out once that is too long, and placed is then set.
+	// place is worked out once that is too long, and placed is then set. stood is set once the node has stood back for it.
 	place
-	placed bool
+	placed, stood bool
 }
 
 // abandons brings a pull's pace up to date. It drops the link of one that has stalled or goes on for nothing, and reports whether it has.
 func (r *Repair) abandons(s *session) bool {
 	p, l, now := s.pull, s.link, r.links.Now()
 	p.waited, p.waitedAt, p.trend = max(0, p.waited+p.trend*(now-p.waitedAt)), now, -1
-	if (p.expected > 0 || p.role == backlog && p.state == asking && !l.Held()) && len(p.arrived) == 0 {
+	if (p.expected > 0 || p.state == asking && !l.Held() && r.crosses(s)) && len(p.arrived) == 0 {
 		p.trend = 1
 	}
-	if p.role == backlog && r.isStarved(p) && !p.placed {
-		p.place, p.placed = r.placeFor(s), true
-	}
-	if p.earlier > 0 && r.isStarved(p) {
+	if r.isStarved(p) && r.crosses(s) {
 		r.standBack(s)
-		return true
 	}
 	if p.termClaims >= termClaims || p.termBytes >= termBytes {
 		p.termEnds, p.termClaims, p.termBytes = now+term, 0, 0
