@@ -11,11 +11,11 @@ We gave the simulation a link that connections share evenly. It showed worse tha
 
 A pull already measures whether it is starved. If it is, and its peer is of the other side, the node drops it and pulls from its own side, whose nodes serve what they have so far.
 Its side is the nodes that it covered as the pull began, so no zone need be set. The last by rank waits 2 s and the first nearly 6, so nodes leave one by one, and stop leaving once the rest are fed.
-The first never leaves. The wait for a list of ids now counts as starvation too, since on a crowded link a pull may never get as far as a block.
+The first keeps its pull, and changes it only for a peer of its own side. The wait for a list of ids now counts as starvation too, since on a crowded link a pull may never get as far as a block.
 
 Nobody is told, and nothing is agreed. So the first may be dead, or unable to cross. A node therefore tries again after 8 s in which its side has brought nothing, or after a minute, with twice the patience.
 
-Simulated, one run each. A crossing is the link's bytes over the backlog's.
+Simulated, one run each, with the first form of the rule. A crossing is the link's bytes over the backlog's.
 
 | Nodes | Claims a side | Mbit/s | One crossing, s | Agreed before, s | Now, s | Crossings now |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -26,6 +26,13 @@ Simulated, one run each. A crossing is the link's bytes over the backlog's.
 | 120 | 8,000 | 20 | 2.4 | Over 300 | 15.1 | 5.4 |
 | 60 | 3,000 | 5 | 3.6 | Over 300 | 24.2 | 6.6 |
 | 20 | 8,000 | 3 | 16 | Over 300 | 39.6 | 2.5 |
+
+## What the first form got wrong
+
+- The first node was still starved, so it went on asking for a quicker peer. On 3 Mbit/s those comparisons took most of the link.
+- The side that finished first then compared with the other, which was far behind. That is expensive and finds nothing, and 70 such requests were on the link at once. So an expensive comparison stands back too, and earns no more patience.
+  With these two faults, 5 seeds of 10 had over seven crossings or no agreement in a minute. None of 16 has now.
+- In a lab that is only short of processor, watermarks lapse and small pulls wait seconds, which looked the same. A cheap pull now counts only if one of its frames was slow to arrive.
 
 ## Other options
 

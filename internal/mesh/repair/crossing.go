@@ -22,6 +22,8 @@ type place struct{ earlier, later int }
 type stand struct {
 	// sideAt is the moment by which the sides are told apart.
 	began, sideAt time.Duration
+	// keeps is the pull of a node that is the first of its side. Its stand ends with that.
+	keeps *pull
 }
 
 // wasBeside reports whether a peer was on this node's side at a moment, or has been since.
@@ -29,10 +31,10 @@ func (r *Repair) wasBeside(peer *identity.Node, at time.Duration) bool {
 	return at <= max(r.host.Watermark(peer), r.host.CoveredAt(peer))+links.MaxSilence
 }
 
-// crosses reports whether a pull brings a backlog from the other side, and is large or slow enough to crowd a link.
+// crosses reports whether a pull is from the other side, and is large, expensive or slow enough to crowd a link.
 func (r *Repair) crosses(s *session) bool {
 	p := s.pull
-	return p.role == backlog && (s.link.Slow() || p.turn != unasked && r.search.large) && !r.wasBeside(s.link.Peer(), p.began)
+	return (p.turn != unasked || p.isExpensive() || s.link.Slow()) && !r.wasBeside(s.link.Peer(), p.began)
 }
 
 func (r *Repair) placeAt(at time.Duration) (p place) {
@@ -58,15 +60,22 @@ func (r *Repair) standBack(s *session) {
 	if p.stood || p.place == (place{}) || !r.isStarved(p) {
 		return
 	}
-	p.stood, r.stand = true, stand{began: r.links.Now(), sideAt: p.began}
 	r.seek()
+	if p.earlier > 0 && !p.ahead && !r.standsBack() {
+		r.search.changes++
+	}
+	p.stood, r.stand = true, stand{began: r.links.Now(), sideAt: p.began}
 	if p.earlier > 0 {
 		r.links.Drop(s.link, "others of this side are pulling the same claims across")
-		r.search.changes++
+	} else {
+		r.stand.keeps = p
 	}
 }
 
 func (r *Repair) standsBack() bool {
+	if p := r.stand.keeps; p != nil && r.find(func(s *session) bool { return s.pull == p }) == nil {
+		r.stand = stand{}
+	}
 	return r.links.Now() < min(max(r.stand.began, r.backlogAt)+sideSilence, r.stand.began+longestStand)
 }
 

@@ -64,13 +64,13 @@ func (e *end) noteArriving() {
 	}
 }
 
-// sitesLacking returns a lab that is split between its sites, each of which has taken so many claims.
-func sitesLacking(t *testing.T, s setup, claims int) *world {
+// sitesLacking returns a lab that is split between its sites, the first few of which have each taken so many claims.
+func sitesLacking(t *testing.T, s setup, sites, claims int) *world {
 	w := running(t, s)
 	w.split(func(from, to int) bool { return from%2 != to%2 })
 	w.run(8 * time.Second)
 	for range claims / 1000 {
-		each(w.all[:2], func(n *node) { n.confirm(w.batch(n, 1000)...) })
+		each(w.all[:sites], func(n *node) { n.confirm(w.batch(n, 1000)...) })
 		w.run(100 * time.Millisecond)
 	}
 	w.run(5 * time.Second)
@@ -80,14 +80,15 @@ func sitesLacking(t *testing.T, s setup, claims int) *world {
 // If each node pulled for itself, the backlog would cross at least ten times.
 func TestABacklogCrossesASharedLinkAFewTimes(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ nodes, claims, mbit int }{
-		"a large backlog":           {24, 8000, 15},
-		"one too small for a turn":  {20, 3000, 3},
-		"a link that the ids crowd": {20, 6000, 3},
+	for name, c := range map[string]struct{ nodes, sites, claims, mbit int }{
+		"a large backlog":           {24, 2, 8000, 15},
+		"one too small for a turn":  {20, 2, 3000, 3},
+		"a link that the ids crowd": {20, 2, 6000, 3},
+		"only one side lacks any":   {20, 1, 6000, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := sitesLacking(t, setup{nodes: c.nodes, rate: 10}, c.claims)
+			w := sitesLacking(t, setup{nodes: c.nodes, rate: 10}, c.sites, c.claims)
 			trunks := w.sites(c.mbit)
 			w.heal()
 			w.within(time.Minute, "agreed", w.agreeOn(len(w.claims)))
@@ -99,19 +100,19 @@ func TestABacklogCrossesASharedLinkAFewTimes(t *testing.T) {
 
 func TestAHealGoesOnWithoutTheNodesThatItWasLeftTo(t *testing.T) {
 	t.Parallel()
-	w := sitesLacking(t, setup{nodes: 8, rate: 10}, 6000)
-	w.sites(2)
+	w := sitesLacking(t, setup{nodes: 16, rate: 10}, 2, 6000)
+	w.sites(4)
 	w.heal()
-	w.run(10 * time.Second)
+	w.run(8 * time.Second)
 	each(w.all[:2], (*node).kill)
-	w.converge(50 * time.Second)
+	w.converge(time.Minute)
 }
 
 // Only the last node of each side can reach the other. The first keeps them supplied with other backlogs, or does not.
 func TestTheOnlyNodeThatCanCrossDoesNotStandBackForGood(t *testing.T) {
 	t.Parallel()
 	for limit, others := range map[time.Duration]int{time.Minute: 0, 4 * time.Minute: 100} {
-		w := sitesLacking(t, setup{nodes: 6}, 6000)
+		w := sitesLacking(t, setup{nodes: 6}, 2, 6000)
 		w.sites(4)
 		agreed := w.agreeOn(len(w.claims))
 		for at := time.Duration(0); at < limit; at += 5 * time.Second {
