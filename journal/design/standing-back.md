@@ -32,6 +32,7 @@ Simulated, one run each, with the first form of the rule. A crossing is the link
 - The first node was still starved, so it went on asking for a quicker peer. On 3 Mbit/s those comparisons took most of the link.
 - The side that finished first then compared with the other, which was far behind. That is expensive and finds nothing, and 70 such requests were on the link at once. So an expensive comparison stands back too, and earns no more patience.
   With these two faults, 5 seeds of 10 had over seven crossings or no agreement in a minute. None of 16 has now.
+- A stand that had lapsed came back when the node's own pull brought claims, and left the link idle for 8 s.
 - In a lab that is only short of processor, watermarks lapse and small pulls wait seconds, which looked the same. A cheap pull now counts only if one of its frames was slow to arrive.
 
 ## Other options

@@ -72,11 +72,17 @@ func (r *Repair) standBack(s *session) {
 	}
 }
 
-func (r *Repair) standsBack() bool {
-	if p := r.stand.keeps; p != nil && r.find(func(s *session) bool { return s.pull == p }) == nil {
+func (r *Repair) standsBack() bool { return r.stand.began != 0 }
+
+// keepStanding ends the stand, or else goes on looking for the backlog on this side.
+func (r *Repair) keepStanding() {
+	now, kept := r.links.Now(), r.stand.keeps
+	if now > max(r.stand.began, r.backlogAt)+sideSilence || now > r.stand.began+longestStand ||
+		kept != nil && r.find(func(s *session) bool { return s.pull == kept }) == nil {
 		r.stand = stand{}
+	} else {
+		r.seek()
 	}
-	return r.links.Now() < min(max(r.stand.began, r.backlogAt)+sideSilence, r.stand.began+longestStand)
 }
 
 // leavesToOthers reports whether a peer is not to be pulled from, because this node stands back.
