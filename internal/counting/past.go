@@ -67,7 +67,7 @@ func (r *Evaluation) RememberRoots() {
 	r.past = past{newUndo[int32, bool](), newUndo[uint32, dates](), len(r.byNumber)}
 }
 
-// JudgedBefore returns how an observation with a run fared among the claims below a seq.
+// JudgedBefore returns how an observation with a run fared among the claims below a seq. It must not be voided or revoked.
 func (r *Evaluation) JudgedBefore(i int, end uint64) Judged {
 	run, report := r.past.dates.before(end, r.claims[i].Run, r.datesOf), r.past.dates.before(end, r.claims[i].Report, r.datesOf)
 	return Judged{r.past.copies.before(end, int32(i), r.isCopied), [2]uint64{run.time, report.time}, [2]uint64{run.known, report.known}}

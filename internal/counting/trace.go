@@ -52,5 +52,7 @@ func (t Trace) SeveralRuns() bool { return t&Unsure > 1 }
 // MayRestOn is true of every finding that has one of the roots or derivations, and of a few others.
 func (t Trace) MayRestOn(finding uint64) bool { return t.MayHave(TraceOf(finding, false)) }
 
-// MayHave is MayRestOn for the trace of a finding.
-func (t Trace) MayHave(finding Trace) bool { return finding&^t == 0 }
+// MayHave is MayRestOn for the trace of a finding. If that has a run, so must the conclusion.
+func (t Trace) MayHave(finding Trace) bool {
+	return finding&Anywhere&^t == 0 && t&Unsure >= finding&Unsure
+}

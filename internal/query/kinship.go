@@ -24,7 +24,8 @@ type kinship struct {
 	// shares leads from each but the first user of a name to an earlier one.
 	// loans leads from the origin of a derivation to that of its roots, which may conclude from it.
 	shares, loans []bond
-	retractions   []uint64
+	// retractions and observations have the seqs of those claims, if the latter have runs.
+	retractions, observations []uint64
 }
 
 // bond is a claim by which one origin bears on another.
@@ -50,7 +51,7 @@ func (k *kinship) link(origin uint32, place int, c *counting.Claim) {
 		k.towards, k.origins, k.withRuns = map[uint32]uint32{}, map[uint32][]uint32{}, map[uint32][]int{}
 		k.users = map[uint32][]uint32{}
 	}
-	k.withRuns[origin] = append(k.withRuns[origin], place)
+	k.withRuns[origin], k.observations = append(k.withRuns[origin], place), append(k.observations, c.Seq)
 	group, other := k.group(c.Run), k.group(cmp.Or(c.Report, c.Run))
 	if len(k.origins[other]) > len(k.origins[group]) {
 		group, other = other, group
@@ -80,7 +81,7 @@ func (k *kinship) group(name uint32) uint32 {
 	return name
 }
 
-// reach returns the origins whose conclusions one's claims may bear on, among the claims below a seq.
+// reach returns the origins that shared names connect with one, among the claims below a seq.
 func (k *kinship) reach(origin uint32, end uint64) (origins lineage.Set) {
 	partners := map[uint32][]uint32{}
 	for _, b := range bondsBelow(k.shares, end) {
@@ -92,7 +93,7 @@ func (k *kinship) reach(origin uint32, end uint64) (origins lineage.Set) {
 			queue = append(queue, partners[queue[0]]...)
 		}
 	}
-	return k.withLenders(origins, origin, end)
+	return origins
 }
 
 // reachesAny is false of a claim that cannot have changed another as it came.
@@ -114,5 +115,6 @@ func (k *kinship) withLenders(origins lineage.Set, origin uint32, end uint64) li
 func (k *kinship) disputes(end uint64) int {
 	shares := len(bondsBelow(k.shares, end))
 	retractions, _ := slices.BinarySearch(k.retractions, end)
-	return shares + retractions*Bit(shares > 0)
+	observations, _ := slices.BinarySearch(k.observations, end)
+	return (observations + retractions) * Bit(shares > 0)
 }

@@ -29,7 +29,7 @@ func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int,
 	return Answer(ctx, q, func(v *View) (p Preview, err error) {
 		after := v.Tally.SignerTableOf(records)
 		var touched []uint64
-		if touched, p.Claims, err = v.touchedBy(new(after.AsOf(v.SignerTable.Applied())), &after); err != nil {
+		if touched, p.Claims, err = v.touchedBy(new(after.AsOf(v.SignerTable.Applied())), &after, v.Head.Claims); err != nil {
 			return p, err
 		}
 		falling, countsAfter := map[int][]uint64{}, map[uint64]int{}

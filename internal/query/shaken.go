@@ -77,22 +77,3 @@ func (h *home) originsIn(groups []uint32) (origins lineage.Set) {
 	}
 	return origins
 }
-
-// originsReached returns those whose conclusions may depend on an enrolment's claims in a finding. It goes by the claims below a seq.
-func (v *View) originsReached(signerTable *counting.SignerTable, finding uint64, enrolment uint32, end uint64) (origins lineage.Set, err error) {
-	origin := v.SignerTable.Origin(enrolment)
-	s, err := v.Latest(finding)
-	if err == nil && !s.Dead && !signerTable.FormerRules() && s.Cited != lineage.One(enrolment) {
-		err = v.withKinship(finding, v.Head.Claims, func(k *kinship) { origins = k.reach(origin, end) })
-	}
-	origins.Add(origin)
-	return origins, err
-}
-
-// enrolmentsOf returns those of an origin.
-func (v *View) enrolmentsOf(origin uint32) []uint32 {
-	if v.SignerTable.Special(origin) {
-		return v.SignerTable.Enrolments(v.SignerTable.Name(origin))
-	}
-	return []uint32{origin}
-}

@@ -5,5 +5,7 @@ Found by a model that tested the unchanged program from outside. One retraction 
 **Cause.** Level 4 has a retraction bear on the conclusions of all who share its run. The watch read and sorted that list again for each step of 256 findings.
 
 **Fix.** A watch keeps the list for as long as its scan lasts, at 8 bytes a finding.
+The list is short too. It has another origin's conclusions only if one of its roots is judged differently afterwards, and a walk finds that they rest on that finding. The page now takes 0.1 s after twenty retractions.
+An origin with 64 roots or more there passes for changed. To walk up from the roots instead would read a bucket of citations for each claim.
 
-**Test.** `TestAWatchListsWhatARetractionMayChangeOnlyOnce`.
+**Test.** `TestAWatchListsWhatARetractionMayChangeOnlyOnce`, `TestWithdrawingASharedRunTouchesOnlyTheConclusionsThatItChanges`, and `TestEveryFindingThatAClaimOrARecordChangesIsListed` on random histories.
