@@ -29,7 +29,8 @@ func newVoidCommand() *cobra.Command {
 			"counts may rise as well as fall. Its token and its other work are left alone. This cannot\n" +
 			"be undone, so try --dry-run first.\n\n" +
 			"It covers what is dated in the span. Run on the agent's own node, it also covers what\n" +
-			"the agent published in the span under another date.",
+			"the agent published in the span under another date. If the span has yet to end, that node\n" +
+			"refuses such claims until then.",
 		Example: "  echomem void agent fuzz-2 --since 2031-03-04T09:00:00Z --until 2h --dry-run",
 		Args:    arguments(1, 1),
 	}
@@ -65,8 +66,12 @@ func (f *voidFlags) void(s *session, admin *cluster.Admin, args []string) (done 
 		s.print("Voided what %s dated from %s until %s.", agent, timeText(f.since), timeText(f.until))
 		s.printMisdated("Also voided", done.Misdated)
 	}
-	done, err = admin.Void(s.ctx, agent, client.Span{Since: f.since, Until: f.until})
-	if err != nil || f.datedOnly {
+	span := client.Span{Since: f.since, Until: f.until}
+	if f.datedOnly {
+		done, err = admin.Void(s.ctx, agent, span)
+		return done, describe, err
+	}
+	if done, err = admin.VoidPublished(s.ctx, agent, span); err != nil {
 		return done, describe, err
 	}
 	falls, err := s.dryRunner().With(client.Stale()).PreviewVoid(s.ctx, agent, f.since, f.until)

@@ -15,6 +15,22 @@ import (
 
 // Void withdraws the claims that an agent has dated within some spans.
 func (a *Admin) Void(ctx context.Context, name string, spans ...client.Span) (Change, error) {
+	return a.void(ctx, a.authority.Void, name, spans...)
+}
+
+// VoidPublished is Void, but if the span has yet to end, the agent's node refuses its claims of other dates until then.
+// Nodes below identity.CountingLevel cannot.
+func (a *Admin) VoidPublished(ctx context.Context, name string, span client.Span) (Change, error) {
+	status, err := a.node.Status(ctx)
+	if err != nil {
+		return Change{}, err
+	} else if status.FeatureLevel < identity.CountingLevel || !span.Until.After(status.LabTime) {
+		return a.Void(ctx, name, span)
+	}
+	return a.void(ctx, a.authority.OngoingVoid, name, span)
+}
+
+func (a *Admin) void(ctx context.Context, sign func(name string, since, until uint64) ([]byte, error), name string, spans ...client.Span) (Change, error) {
 	if err := a.checkAgent(ctx, name); err != nil {
 		return Change{}, err
 	}
@@ -25,7 +41,7 @@ func (a *Admin) Void(ctx context.Context, name string, spans ...client.Span) (Ch
 			return Change{}, errors.New("no claim can lie in that span of time")
 		}
 		var err error
-		if records[i], err = a.authority.Void(name, uint64(first), uint64(last)); err != nil {
+		if records[i], err = sign(name, uint64(first), uint64(last)); err != nil {
 			return Change{}, err
 		}
 	}

@@ -10,6 +10,8 @@ import (
 type Void struct {
 	Since, Until uint64 // microseconds since 1970, both included
 	Position     uint64 // see View.Withdrawals
+	// Ongoing says that until its end, the origin's node signs nothing whose date would escape it.
+	Ongoing bool
 }
 
 // Covers reports whether the void withdraws a claim with this at.

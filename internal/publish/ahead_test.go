@@ -17,6 +17,7 @@ type datingNode struct {
 	*Publisher
 	t        *testing.T
 	ann, bob *identity.AgentKey
+	lab      *identitytest.Lab
 }
 
 type caughtUp struct{}
@@ -29,7 +30,7 @@ func withDatingNode(t *testing.T, test func(*datingNode)) {
 		lab, peer, n := identitytest.NewLab(t), fullPeer{make(chan struct{})}, &datingNode{t: t}
 		close(peer.room)
 		n.Publisher, n.ann = publisherIn(t, lab, peer)
-		n.bob = lab.AddCurator("b", "n")
+		n.bob, n.lab = lab.AddCurator("b", "n"), lab
 		level, err := lab.Authority.RaiseLevel(identity.CountingLevel)
 		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
 			t.Fatal(err, addErr)

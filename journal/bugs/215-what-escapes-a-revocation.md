@@ -47,11 +47,17 @@ So a fix needs a second time, from the node that signed. Each place for it that 
 
 The fourth option was built later, with neighbouring dates joined into one void: see [the node's record of arrivals](../design/arrivals.md). The test is `void-misdated.txtar`.
 
-## A claim that is backdated after the void is signed: still open
+## A claim that is backdated after the void is signed: fixed later
 
-A void that ends in the future misses these, since no command runs to sign a further one. We had the node answer 503 to a new claim whose date would escape a void of the present.
-Its case held, but three runs of `TestAvailability` failed: they void the next two seconds under load, and allow no refusal. So that was undone.
-To date such a claim within the span would change an `at`, and so the id. Running `void` again after the span covers it. Left to try: have the command wait for the span's end.
+A void that ended in the future missed these, since no command ran to sign a further one. We first had the node answer 503 to a new claim whose date would escape any void of the present.
+Three runs of `TestAvailability` failed: they void the next two seconds with `--dated-only`, which promises to leave such claims. The record did not say which kind it was, so that was undone.
 
+From feature level 4 it does. The node refuses such a claim with 422 only under a void that is marked as ongoing, so that no client retries past the span's end by itself.
+To date the claim within the span would change its id, and to have the command wait for the span's end would leave the claim counted meanwhile.
+The tests are `void-ongoing.txtar` and `TestNoDateEscapesAnOngoingVoidUntilItEnds`.
+
+## Still open
+
+A node that has not heard of a void takes such a claim. Running `void` there again covers it.
 A void also only warns of a backdated claim that is pending, since no node notes when that came. Left to try: note that in the pool.
 A further void also takes a later honest claim with one of its dates. A record that names ids would not, but needs a feature level and a rule of the count. Neither was built.
