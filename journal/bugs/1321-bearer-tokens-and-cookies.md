@@ -22,3 +22,8 @@ Those subjects change, for a CDN's random host too. Copies of stored reports go 
 | The file is `dist/q7d2m9x4k1z8w5t3.js` | The name is a secret. | It is a bundler's hash, which the reader needs to find the file. |
 
 A list of English words would hide most names from code, and still pass `otter`. Only publishing no message is safe, which is `--no-messages`.
+
+## A further attempt
+
+By another model. Only the words of a rule's own template could be published, with its arguments masked. But a message may be finished text with no template, as in this bug's case, and in others the arguments are the names that a reader needs.
+A word that occurs only once in a report could be masked. But that is true of the tool's name in the other history too. These were reasoned, and both stand.

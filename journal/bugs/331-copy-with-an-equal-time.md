@@ -33,3 +33,8 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 | --- | --- |
 | Give a tied run to neither origin. | The second history counts 1, and a run with no other beside it counts 0. |
 | Refuse an `at` with a `run` while the node is cut off. | It refuses both histories' imports, though a cut-off node must take publishes. After the heal either may still come first. |
+
+## A further attempt
+
+By another model. The rule that was built for [332](332-backdated-copy.md#a-further-attempt) cannot help here, since the copier's node lacks the original. A block could now also record [what its node had heard](../design/dating-by-what-was-heard.md).
+But in both histories above neither node had heard of the other's claim, so the blocks would still be equal. That was reasoned, and both stand.

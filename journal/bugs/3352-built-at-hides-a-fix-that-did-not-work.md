@@ -22,4 +22,9 @@ See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestMCPDatesAResolveByItsFix`.
 
-What is left is 3352c, whose case is `test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py`.
+A resolve with no `--at` is made at noon, and code with a `--built-at` of 11:00 then crashes. These two send the same requests:
+
+1. The fix was merged at 11:00, and does not work: open.
+2. The fix was merged at 11:30, and a fuzzer still runs the commit of 11:00: closed.
+
+To guess the fix from the builds that were seen invented 704 regressions in the model, and hid 176. What is left is 3352c, whose case is `test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py`.

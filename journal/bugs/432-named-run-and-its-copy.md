@@ -50,3 +50,9 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 | --- | --- |
 | Sign the file's inode or time of change. | A download has new ones, as a second scan has. |
 | Let a `--run` take the credit from an earlier plain import. | The second history counts 1, and any agent could dismiss a witness by naming a run for its file. |
+
+## A further attempt
+
+By another model. Our idea was that a log with a process id and a randomised address names one process, so a `--run` on a known one could be ignored.
+We tested that with a fork server under AddressSanitizer, which ran two children, each in a process namespace of its own. Both had the id 1 and the address `0x563fc691a240`, and `cmp` found their 48 lines equal.
+So two true runs give such bytes, and the rule would dismiss one that says so. Both histories stand.

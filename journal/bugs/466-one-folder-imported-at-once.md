@@ -39,3 +39,8 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 
 **An import of over an hour is no such pair**, since the importer knows when it began. It could keep that date until the horizon comes near. But a claim that was acknowledged a moment ago would then be among the next to expire, and a log that grew meanwhile would be dated before a resolve that it follows.
 That trades a false witness for a loss or a hidden regression. Left to try: keep the date only for files that are unchanged since the start, in a lab with no policy of expiry.
+
+## A further attempt
+
+By another model. A claim could record when its file was made, and by which user, so that a run goes to the file's owner and not to its first importer. But agents that share a folder share a user, and a download has a new owner and time.
+Or the commands of one shell could share a date, by their parent process. But that shell may be a loop that has run for days, and its new crashes would be dated before their resolves. These were reasoned, and both histories stand.

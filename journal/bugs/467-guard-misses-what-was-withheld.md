@@ -31,3 +31,8 @@ An expired claim still refuses nothing. `TestTheGuardKnowsWhatItShowedOfAClaimTh
 
 To ask for a file that the server can read dismisses agents whose logs lie elsewhere, and a model can write a file too. To refuse every observation of a finding that the agent has read dismisses all verifiers. To wait until the node has everything stops publishing in a split.
 The case is `test/open/467-an-echo-with-invented-evidence-counts.py`.
+
+## A further attempt
+
+By another model. The server could count a reader's observation only if it had run the tool itself. But a model can have it run `echo`, and a verifier whose jobs run elsewhere would be dismissed.
+Or it could record that the agent had read the finding first. But that is true in both histories of the table's first row, as `next` asks of every verifier. These were reasoned, and the histories stand.
