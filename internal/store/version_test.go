@@ -35,19 +35,19 @@ func TestAReplayedEventHasTheVersionThatItsFindingHadThen(t *testing.T) {
 		signed = append(signed, seen, conclusion)
 		note(2, conclusion, 0)
 		ingest(t, s, w.retract(1, root)) // in another finding
-		note(3, conclusion, 0)
+		note(4, conclusion, 0)
 		again := w.observe(2, "x")
 		ingest(t, s, again)
 		signed = append(signed, again)
-		note(4, again, 0)
+		note(5, again, 0)
 		retraction := w.retract(2, again)
 		ingest(t, s, retraction)
 		signed = append(signed, retraction)
-		note(5, retraction, 0)
+		note(6, retraction, 0)
 		w.voidOnly(retraction)
 		s.SignersChanged()
 		synctest.Wait()
-		note(5, retraction, 1)
+		note(6, retraction, 1)
 		var replayed []Version
 		for _, e := range eventsOf(t, watch) {
 			replayed = append(replayed, e.Version)
