@@ -11,9 +11,10 @@ type Judged struct {
 
 // undo remembers the values that some things had before each change.
 type undo[K, V comparable] struct {
-	touched map[K]V // by the claim in hand, as they were before it
-	earlier map[K][]until[V]
-	changes int
+	touched   map[K]V // by the claim in hand, as they were before it
+	earlier   map[K][]until[V]
+	changedBy map[uint64][]K // by the end of each until
+	changes   int
 }
 
 // until is a value that held among the claims below any seq that is less than end.
@@ -23,7 +24,7 @@ type until[V any] struct {
 }
 
 func newUndo[K, V comparable]() undo[K, V] {
-	return undo[K, V]{earlier: map[K][]until[V]{}}
+	return undo[K, V]{earlier: map[K][]until[V]{}, changedBy: map[uint64][]K{}}
 }
 
 // touch must be called before a value changes. The zero undo remembers nothing.
@@ -40,6 +41,7 @@ func (u *undo[K, V]) note(end uint64, now func(K) V) {
 	for key, was := range u.touched {
 		if now(key) != was {
 			u.earlier[key], u.changes = append(u.earlier[key], until[V]{end, was}), u.changes+1
+			u.changedBy[end] = append(u.changedBy[end], key)
 		}
 	}
 	u.touched = nil
@@ -71,6 +73,12 @@ func (r *Evaluation) RememberRoots() {
 func (r *Evaluation) JudgedBefore(i int, end uint64) Judged {
 	run, report := r.past.dates.before(end, r.claims[i].Run, r.datesOf), r.past.dates.before(end, r.claims[i].Report, r.datesOf)
 	return Judged{r.past.copies.before(end, int32(i), r.isCopied), [2]uint64{run.time, report.time}, [2]uint64{run.known, report.known}}
+}
+
+// ChangedBy returns the earlier claims that became or ceased to be copies as the claim of a seq came, and the names that it dated anew.
+// JudgedBefore must be good for that seq.
+func (r *Evaluation) ChangedBy(seq uint64) (claims []int32, names []uint32) {
+	return r.past.copies.changedBy[seq+1], r.past.dates.changedBy[seq+1]
 }
 
 func (r *Evaluation) notePast(end uint64) {

@@ -21,9 +21,10 @@ type kinship struct {
 	repeats map[uint64]bool
 	users   map[uint32][]uint32
 
-	// shares leads from each but the first user of a name to an earlier one.
+	// sharedFrom is 0, or one more than the seq of the first claim that gave another origin's name.
+	sharedFrom uint64
 	// loans leads from the origin of a derivation to that of its roots, which may conclude from it.
-	shares, loans []bond
+	loans []bond
 	// retractions and observations have the seqs of those claims, if the latter have runs.
 	retractions, observations []uint64
 }
@@ -67,7 +68,7 @@ func (k *kinship) link(origin uint32, place int, c *counting.Claim) {
 	for _, name := range [...]uint32{c.Run, cmp.Or(c.Report, c.Run)} {
 		users := k.users[name]
 		if _, found := slices.BinarySearch(users, origin); !found && len(users) > 0 {
-			k.shares = append(k.shares, bond{c.Seq, origin, users[0]})
+			k.sharedFrom = cmp.Or(k.sharedFrom, c.Seq+1)
 		}
 		k.users[name] = with(users, origin)
 	}
@@ -81,20 +82,8 @@ func (k *kinship) group(name uint32) uint32 {
 	return name
 }
 
-// reach returns the origins that shared names connect with one, among the claims below a seq.
-func (k *kinship) reach(origin uint32, end uint64) (origins lineage.Set) {
-	partners := map[uint32][]uint32{}
-	for _, b := range bondsBelow(k.shares, end) {
-		partners[b.from], partners[b.to] = append(partners[b.from], b.to), append(partners[b.to], b.from)
-	}
-	for queue := []uint32{origin}; len(queue) > 0; queue = queue[1:] {
-		if !origins.Has(queue[0]) {
-			origins.Add(queue[0])
-			queue = append(queue, partners[queue[0]]...)
-		}
-	}
-	return origins
-}
+// sharedBelow reports whether two origins have given one name, among the claims below a seq.
+func (k *kinship) sharedBelow(end uint64) bool { return k.sharedFrom != 0 && k.sharedFrom <= end }
 
 // reachesAny is false of a claim that cannot have changed another as it came.
 func (k *kinship) reachesAny(seq uint64) bool {
@@ -113,8 +102,7 @@ func (k *kinship) withLenders(origins lineage.Set, origin uint32, end uint64) li
 
 // disputes counts the claims below a seq by which an observation can become a copy, or cease to be one. It is 0 until origins share a name.
 func (k *kinship) disputes(end uint64) int {
-	shares := len(bondsBelow(k.shares, end))
 	retractions, _ := slices.BinarySearch(k.retractions, end)
 	observations, _ := slices.BinarySearch(k.observations, end)
-	return (observations + retractions) * Bit(shares > 0)
+	return (observations + retractions) * Bit(k.sharedBelow(end))
 }

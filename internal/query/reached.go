@@ -1,9 +1,6 @@
 package query
 
 import (
-	"cmp"
-	"slices"
-
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 )
@@ -16,53 +13,74 @@ type reached struct {
 	byRuns lineage.Set
 }
 
-// originsReached compares an enrolment's finding before and after a claim or some records.
-func (v *View) originsReached(before, after *withdrawals, finding uint64, enrolment uint32) (r reached, err error) {
-	origin := v.SignerTable.Origin(enrolment)
+// originsReached returns them for an enrolment's claims below a seq. It asks who is rejudged only if origins share a name in the finding.
+func (w *withdrawals) originsReached(finding uint64, enrolment uint32, rejudged func(add func(origin uint32)) error) (r reached, err error) {
+	origin := w.SignerTable.Origin(enrolment)
 	r.direct.Add(origin)
-	s, err := v.Latest(finding)
-	if err != nil || s.Dead || after.signerTable.FormerRules() || s.Cited == lineage.One(enrolment) {
+	s, err := w.Latest(finding)
+	if err != nil || s.Dead || w.signerTable.FormerRules() || s.Cited == lineage.One(enrolment) {
 		return r, err
 	}
-	var partners []uint32
-	err = v.withKinship(finding, v.Head.Claims, func(k *kinship) {
-		r.direct = k.withLenders(r.direct, origin, after.end)
-		partners = slices.DeleteFunc(slices.Collect(k.reach(origin, after.end).All()), r.direct.Has)
+	var shared bool
+	err = w.withKinship(finding, w.Head.Claims, func(k *kinship) {
+		r.direct, shared = k.withLenders(r.direct, origin, w.end), k.sharedBelow(w.end)
 	})
-	if err != nil || len(partners) == 0 {
+	if err != nil || !shared {
 		return r, err
 	}
-	was, wasErr := before.judgedRoots(finding, partners, before.end)
-	is, err := after.judgedRoots(finding, partners, before.end)
-	for i, partner := range partners {
-		if len(was[i]) == mostCompared || !slices.Equal(was[i], is[i]) {
-			r.byRuns.Add(partner)
+	err = rejudged(func(other uint32) {
+		if !r.direct.Has(other) {
+			r.byRuns.Add(other)
 		}
-	}
-	return r, cmp.Or(wasErr, err)
+	})
+	return r, err
 }
 
-// mostCompared is how many roots in one finding make an origin pass for changed, since comparing more would save nothing.
-const mostCompared = 64
-
-// judgedRoots returns how the first roots of each of some origins fare in a finding, of those below a seq that have a run.
-func (w *withdrawals) judgedRoots(finding uint64, origins []uint32, below uint64) ([][]counting.Judged, error) {
-	roots := make([][]counting.Judged, len(origins))
-	return roots, w.withHome(finding, func(h *home) error {
-		for i, origin := range origins {
-			for _, place := range h.withRuns[origin] {
-				if h.claims[place].Seq >= below || len(roots[i]) == mostCompared {
-					break
-				}
-				var judged counting.Judged
-				if w.signerTable.StatusAlone(&h.claims[place]) == counting.Stands {
-					judged = h.JudgedBefore(place, w.end)
-				}
-				if judged.Copied {
-					judged.Times = [2]uint64{} // no conclusion goes by a copy's
-				}
-				roots[i] = append(roots[i], judged)
+// rejudgedByNext calls add with the origins whose roots in a finding are judged differently once the claim at the end has come.
+func (w *withdrawals) rejudgedByNext(finding uint64, add func(origin uint32)) error {
+	return w.withHome(finding, func(h *home) error {
+		if err := h.load(w.View, finding, w.signerTable, w.end+1); err != nil {
+			return err
+		}
+		claims, names := h.ChangedBy(w.end)
+		for _, i := range claims {
+			add(w.signerTable.Origin(h.claims[i].Enrolment))
+		}
+		for _, name := range names {
+			for _, user := range h.users[name] {
+				add(user)
 			}
+		}
+		return nil
+	})
+}
+
+// rejudgedBetween calls add with the origins whose roots in a finding are judged differently under other records.
+func rejudgedBetween(before, after *withdrawals, finding uint64, add func(origin uint32)) error {
+	was := map[uint64]counting.Judged{}
+	if err := before.eachJudged(finding, func(root *counting.Claim, j counting.Judged) { was[root.Seq] = j }); err != nil {
+		return err
+	}
+	return after.eachJudged(finding, func(root *counting.Claim, j counting.Judged) {
+		if j != was[root.Seq] {
+			add(after.signerTable.Origin(root.Enrolment))
+		}
+	})
+}
+
+// eachJudged calls fn with each of a finding's observations that has a run, and is neither voided nor revoked.
+func (w *withdrawals) eachJudged(finding uint64, fn func(*counting.Claim, counting.Judged)) error {
+	return w.withHome(finding, func(h *home) error {
+		for place := range h.placeOf(w.end) {
+			root := &h.claims[place]
+			if root.Run == 0 || w.signerTable.StatusAlone(root) != counting.Stands {
+				continue
+			}
+			judged := h.JudgedBefore(place, w.end)
+			if judged.Copied {
+				judged.Times = [2]uint64{} // no conclusion goes by a copy's
+			}
+			fn(root, judged)
 		}
 		return nil
 	})

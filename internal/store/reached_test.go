@@ -125,3 +125,28 @@ func TestAConclusionWhoseRootBecomesACopyHasANewVersion(t *testing.T) {
 	earlier := claim.Claim{Kind: claim.Observe, Subject: root.Subject, Verdict: root.Verdict, Run: "job", At: root.At - 1}
 	w.wantEachToRaiseTheVersion(w.make(w.enrolments[2], earlier))
 }
+
+func TestWhatACopyAffectsCostsNoMoreAmongManyCopies(t *testing.T) {
+	cost := func(agents int) float64 {
+		w := newWorld(t, 1, agents)
+		s := open(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+		for by := range agents {
+			at := w.now()
+			for _, log := range numbered("log", 20) {
+				w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: "crash", Verdict: "v", Run: log, At: at})
+			}
+		}
+		ingest(t, s, w.claims...)
+		return testing.AllocsPerRun(20, func() {
+			must(t, s.Queries().Read(t.Context(), func(v *query.View) error {
+				row, err := v.Index.Row(v.Head.Claims - 1)
+				must(t, err)
+				_, err = v.AffectedBy(&row, v.SignerTable)
+				return err
+			}))
+		})
+	}
+	if few, many := cost(2), cost(100); many > few+100 {
+		t.Errorf("it takes %v allocations among 2 agents' copies, and %v among 100", few, many)
+	}
+}

@@ -6,6 +6,6 @@ Found by a model that tested the unchanged program from outside. One retraction 
 
 **Fix.** A watch keeps the list for as long as its scan lasts, at 8 bytes a finding.
 The list is short too. It has another origin's conclusions only if one of its roots is judged differently afterwards, and a walk finds that they rest on that finding. The page now takes 0.1 s after twenty retractions.
-An origin with 64 roots or more there passes for changed. To walk up from the roots instead would read a bucket of citations for each claim.
+To walk up from the roots instead would read a bucket of citations for each claim.
 
 **Test.** `TestAWatchListsWhatARetractionMayChangeOnlyOnce`, `TestWithdrawingASharedRunTouchesOnlyTheConclusionsThatItChanges`, and `TestEveryFindingThatAClaimOrARecordChangesIsListed` on random histories.
