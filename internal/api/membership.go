@@ -64,6 +64,7 @@ func addHealth(members []client.Member, nodes map[string]health.Node) {
 			n.State = health.CatchingUp
 		}
 		m.Health, m.Why, m.DiskFull, m.Warnings = client.NodeHealth(n.State.String()), n.Why, n.Full, n.Warnings
+		m.FeatureLevel = n.SureLevel(m.FeatureLevel)
 		if n.Seen {
 			m.SeenAt = new(now.Add(-n.Age).Truncate(time.Millisecond))
 		}

@@ -36,7 +36,22 @@ type Node struct {
 	Warnings []string
 	// Full is set if it has no room for publishes, and is not Silent.
 	Full bool
+	// MayHaveGoneBack is set if its disk could not save word of a change of release, and its report does not show its level either.
+	MayHaveGoneBack bool
 }
+
+// SureLevel returns the highest feature level that the node is sure to know, given the one that it last announced.
+func (n *Node) SureLevel(announced int) int {
+	const lastUnreported = 3
+	if n.MayHaveGoneBack {
+		return min(announced, lastUnreported)
+	}
+	return announced
+}
+
+func mayHaveGoneBack(r *wire.Report) bool { return r.Level == 0 && (r.Full || cannotWrite(r)) }
+
+func cannotWrite(r *wire.Report) bool { return State(r.State) == CatchingUp && r.Why == SlowDisk }
 
 // ownState returns what this node should report. That it is catching up is left to the readings of its clock, unless it cannot write.
 func (t *Table) ownState() (State, string) {
@@ -63,7 +78,7 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
 		}
-		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full}
+		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, mayHaveGoneBack(&report)}
 		switch {
 		case !n.Seen || n.Age > silentAfter:
 			n.State, n.Why, n.Full = Silent, "", false

@@ -28,6 +28,8 @@ type Report struct {
 	Full bool
 	// Notice is what its API has for the others'.
 	Notice string
+	// Level is the highest feature level that its release knows. One from before level 4 neither gives it nor passes it on.
+	Level uint64
 }
 
 func (m *Health) fields(c *codec) {
@@ -58,4 +60,5 @@ func (m *Report) fields(c *codec) {
 	c.uint64(9, &m.Place)
 	c.flag(10, &m.Full)
 	c.text(11, &m.Notice)
+	number(c, 190, &m.Level)
 }

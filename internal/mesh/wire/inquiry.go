@@ -22,5 +22,5 @@ func (m *Inquiry) fields(c *codec) { c.ids(1, &m.IDs) }
 func (m *Expired) fields(c *codec) {
 	c.ids(1, &m.IDs)
 	c.ids(2, &m.Lacked)
-	c.ids(3, &m.Waiting)
+	c.ids(190, &m.Waiting)
 }
