@@ -108,7 +108,7 @@ func (s *server) addRecords(c *call, _ *struct{}) (client.RecordsAdded, error) {
 }
 
 func (s *server) takeRecords(c *call, given client.Records) (reply client.RecordsAdded, err error) {
-	if reply.Added, err = s.Registry.Add(given.Records...); err != nil {
+	if reply.Added, err = s.Registry.AddOrForget(given.Records...); err != nil {
 		return reply, err
 	}
 	ctx, cancel := context.WithTimeout(c, publish.ConfirmDeadline)

@@ -30,3 +30,23 @@ func TestAFullDiskHeedsARekeyingAndAWithholding(t *testing.T) {
 		t.Errorf("the withheld claims are %v", ids)
 	}
 }
+
+func TestARecordThatWasRefusedToItsCallerIsForgotten(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	lab.AddAgent("a", "n")
+	fsys := bundle(t, lab)
+	fsys.SetCapacity(fsys.Used())
+	registry, peers, callers := open(t, fsys), claim.ID{7: 1, 8: 1}, claim.ID{7: 1, 8: 2}
+	_, first := registry.Add(lab.Withhold(peers))
+	if _, second := registry.AddOrForget(lab.Withhold(callers)); !disk.IsFull(first) || !disk.IsFull(second) {
+		t.Fatalf("a full disk gave %v and %v", first, second)
+	}
+	whileFull, _ := registry.Withheld()
+	fsys.SetCapacity(1 << 20)
+	if _, err := registry.AddOrForget(lab.AddAgent("b", "n").Record()); err != nil {
+		t.Fatal(err)
+	}
+	if later, _ := registry.Withheld(); !slices.Equal(whileFull, []claim.ID{peers}) || !slices.Equal(later, whileFull) {
+		t.Errorf("the withheld claims were %v, and are %v", whileFull, later)
+	}
+}
