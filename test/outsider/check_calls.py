@@ -4,7 +4,7 @@ import base64
 import hashlib
 from collections import defaultdict
 
-from blocks import Json, clock, micros, read_record
+from blocks import STATEMENTS, Json, clock, micros, read_record
 from counting import Claim, numbers_of, withdrawals
 from history import Ack, History, reckon, results, subsets
 from scenarios import AT_LEAST
@@ -65,7 +65,23 @@ class Calls:
     def answer(self, e: Json) -> None:
         self.want("sound", e["code"] != 500 and (e["code"] not in (429, 503) or e["retry"]), e)
         self.want("coverage", e["connected"] and e["synced"], "no headers:", e)
-        self.want("horizon", e["code"] != 410 or self.policy, e)
+        self.want("horizon", e["code"] != 410 or self.policy or self.overtaken(e), e)
+
+    def overtaken(self, e: Json) -> bool:
+        """Tells whether a request predates its node's refill or reboot, and a contrary claim of its agent."""
+        if e["op"] != "publish" or e["reply"].get("field") != "default_at":
+            return False
+        q = e["requests"][0]
+        at, sides = micros(q["default_at"]), (STATEMENTS, ("retract",))
+        opposite = next((other for own, other in (sides, sides[::-1]) if q["kind"] in own), ())
+        rebooted = any(e["node"] in x["nodes"] and at / 1e6 < x["t"] < e["t1"] for x in self.events["reboot"])
+        served = (r for r in self.events["read"] if r["node"] == e["node"] and r["code"] == 200)
+        ready = max((r["t0"] for r in served if r["t1"] < at / 1e6), default=0)
+        return (rebooted or self.history.lost_disk(e["node"], ready, e["t1"])) and any(
+            c.origin == e["agent"] and c.kind in opposite and c.own_time >= at
+            for c in self.history.families[e["families"][0]]
+            if self.history.sent[c.id] < e["t1"]
+        )
 
     def count(self, c: Claim, count: int, when: float) -> None:
         origins = {r.origin for r in c.roots}

@@ -53,6 +53,8 @@ class Faults:
         yield
         for node in nodes:
             node.start()
+        if power:
+            self.lab.log("reboot", nodes=[n.name for n in nodes])
 
     @contextlib.asynccontextmanager
     async def losing(self, nodes: list[Node], how: str) -> AsyncIterator[None]:
