@@ -17,8 +17,8 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// A registry's folder has up to three files of one format. BundledFile holds what was
-// known when the node was enrolled; it never changes, so the nodes of one
+// A registry's folder has files of one format. BundledFile holds what was
+// known when the node was enrolled; no node changes it, so the nodes of one
 // machine can share it. learnedFile holds the rest, and is replaced whole: a
 // crash cannot tear it, so a wrong checksum always means damage. Once it is large, the
 // newest records gather in recentFile, so that a change writes little.
@@ -55,6 +55,9 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 	}
 	folder := recordFolder{fsys, dir, authority, map[claim.EnrolmentID]home{}}
 	folder.place(records, inBundle)
+	former := folder.formerBundle()
+	folder.place(former, inFormerBundle)
+	records = append(records, former...)
 	var arrived []*record
 	ordered := false
 	for _, name := range []string{learnedFile, recentFile} {
@@ -78,6 +81,7 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 			folder.place(more, inLearned)
 		}
 	}
+	folder.place(former, inRecent)
 	// A killed process may have renamed a file and not yet made that durable.
 	if err := fsys.SyncDir(dir); err != nil {
 		return nil, err
@@ -87,6 +91,7 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 	}
 	registry := newRegistry(authority, records)
 	registry.save = folder.save
+	registry.keepBundle = func(view *View) error { return folder.keepBundle(view, len(former) > 0) }
 	return registry, nil
 }
 
@@ -117,6 +122,7 @@ const (
 	inRecent home = iota
 	inBundle
 	inLearned
+	inFormerBundle
 )
 
 type recordFolder struct {

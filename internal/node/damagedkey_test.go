@@ -26,7 +26,7 @@ func TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy(t *testing.T) {
 	if err := os.WriteFile(path, bytes.Replace(key.File(), inFile(key.Record()), inFile(damaged), 1), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := node.Run(t.Context(), node.Options{Dir: dir}); err == nil || !strings.Contains(err.Error(), "enrol node NAME --replace") {
+	if err := node.Run(t.Context(), node.Options{Dir: dir}); err == nil || !strings.Contains(err.Error(), "enrol node NAME --replace") || !strings.Contains(err.Error(), "cluster init --authority") {
 		t.Errorf("the node gave %v", err)
 	}
 }

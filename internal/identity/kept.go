@@ -1,0 +1,54 @@
+package identity
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+
+	"tallowreach.example/echomem/internal/disk"
+)
+
+// keptFile is a copy of the BundledFile with which the node last started. A rekey writes over that file, and after the loss
+// of a lab the new one may lack enrolments on which the node's claims rest.
+const keptFile = "kept"
+
+// readKept returns the content of both files. A copy that cannot be read is taken as missing, since the manifest shows any loss of records.
+func (f recordFolder) readKept() (kept, bundled []byte, err error) {
+	kept, _ = disk.ReadFile(f.fs, filepath.Join(f.dir, keptFile))
+	bundled, err = disk.ReadFile(f.fs, filepath.Join(f.dir, BundledFile))
+	return kept, bundled, err
+}
+
+// formerBundle returns the records of keptFile that have no other home yet.
+func (f recordFolder) formerBundle() []*record {
+	kept, bundled, _ := f.readKept() // without the bundle, the copy differs from it
+	if bytes.Equal(kept, bundled) {
+		return nil
+	}
+	authority, records, err := decodeRecordFile(kept)
+	if err != nil || authority != f.authority {
+		return nil
+	}
+	return slices.DeleteFunc(records, func(r *record) bool { return f.homes[r.id] != inRecent })
+}
+
+// keepBundle renews keptFile. If that alone has some of a view's records, it saves the view first.
+func (f recordFolder) keepBundle(view *View, alone bool) error {
+	kept, bundled, err := f.readKept()
+	if err != nil || bytes.Equal(kept, bundled) {
+		return err
+	}
+	if alone {
+		if err := f.save(view); err != nil {
+			return err
+		}
+	}
+	return disk.WriteAtomic(f.fs, filepath.Join(f.dir, keptFile), bundled)
+}
+
+// KeepBundle makes the records of a registry that came from Open outlast a change of its BundledFile.
+func (r *Registry) KeepBundle() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.keepBundle(r.View())
+}

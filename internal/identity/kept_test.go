@@ -1,0 +1,42 @@
+package identity_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"tallowreach.example/echomem/internal/disk"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/identity/identitytest"
+)
+
+func TestANewBundleTakesAwayNoRecord(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	lab.AddAgent("first", "n")
+	fsys, rng := bundle(t, lab), rand.New(rand.NewPCG(1, 2))
+	want := open(t, fsys).View().Issued()
+	check := func(folder disk.FS) {
+		if got := open(t, folder).View().Issued(); got != want {
+			t.Fatalf("it has %d records of %d", got, want)
+		}
+	}
+	for _, name := range []string{"second", "third", "fourth"} {
+		registry := open(t, fsys)
+		fsys.SetHook(func(disktest.Op) error { check(fsys.Crash(rng)); return nil })
+		if err := registry.KeepBundle(); err != nil {
+			t.Fatal(err)
+		}
+		fsys.SetHook(nil)
+		again := identity.NewRegistry(lab.Authority.Public())
+		add(t, again, lab.AddAgent(name, "n").Record())
+		content, err := again.Bundled()
+		if err == nil {
+			err = disk.WriteAtomic(fsys, recordsDir+"/"+identity.BundledFile, content)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		want++
+		check(fsys)
+	}
+}
