@@ -122,3 +122,20 @@ func TestTheEndOfARestoreOutlastsAReleaseThatKeepsNoHolds(t *testing.T) {
 	away.restart(false)
 	l.eventually("released", func() bool { return !away.mesh.Status().Held && !home.mesh.Status().Held })
 }
+
+func TestALogThatHasFallenShortOfARunTakesNoneOfItsRefillForUnsaved(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	l.start(l.nodes...)
+	home, short := l.nodes[0], l.nodes[1]
+	run := manifest.BackupRun{Folder: 1, At: 5, Head: 100, Saved: true}
+	l.must(short.store.Remember(func(r *manifest.Record) { r.BackupRuns = []manifest.BackupRun{run} }))
+	short.stop()
+	home.add(150, 10)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	home.mesh.ServeBackup(ended, run)
+	short.restart(false)
+	run.Head = 150
+	l.eventually("heard again", func() bool { return slices.Contains(short.store.Manifest().Record().BackupRuns, run) })
+}

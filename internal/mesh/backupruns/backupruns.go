@@ -35,10 +35,8 @@ type Table struct {
 
 // New returns a Table that calls announce when its heartbeats would say something new.
 func New(t *links.Table, kept Config, now func() time.Time, announce func()) *Table {
-	known := slices.Clone(kept.Held)
-	for i := range known {
-		known[i].Head = min(known[i].Head, t.Store.Head())
-	}
+	// A log that has fallen short of a run hears of it again, or all that it fetches back would pass for unsaved.
+	known := slices.DeleteFunc(slices.Clone(kept.Held), func(run manifest.BackupRun) bool { return run.Head > t.Store.Head() })
 	return &Table{links: t, now: now, announce: announce, saver: links.NewSaver(t, kept), known: known}
 }
 
