@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -80,9 +81,13 @@ func (b *backedUp) wantForgotten(snapshots int) {
 	}
 }
 
+// stopARestore does that once it has placed its hold, and before any claim has reached the node.
 func (b *backedUp) stopARestore() {
 	ctx, stop := context.WithCancel(b.Context())
-	b.atFirst("/v1/restore/frames", stop)
+	b.atFirst("/v1/restore/frames", func() {
+		stop()
+		panic(http.ErrAbortHandler)
+	})
 	if _, err := b.sound().Restore(ctx, b.node, backup.RestoreOptions{Progress: noProgress}); err == nil {
 		b.Fatal("the restore was not stopped")
 	}
@@ -104,7 +109,7 @@ func TestAnOlderCopyOfAFolderEndsNoHold(t *testing.T) {
 	_, err := b.node.ReleaseReads(t.Context(), "")
 	must(t, err)
 	b.add()
-	b.wantForgotten(2)
+	b.wantForgotten(1) // the second is the last that lacked nothing
 }
 
 func TestTheLatestSnapshotEndsTheHoldOfAFolderThatHasNoOther(t *testing.T) {
