@@ -100,7 +100,8 @@ func TestAFilesResolveOutlastsItsExpiredLines(t *testing.T) {
 	policy := identity.Policy{Retention: identity.Retention{Claims: 1, Step: time.Second}, Issued: 1}
 	equal(t, "the collection", n.server.Collector.Collect(t.Context(), policy, cut), nil)
 	n.publish(n.ann, observe("bug", "v"))
-	equal(t, "the repeated", n.importFile(path).SkippedAs[importer.Repeated], 2)
+	again := n.importFile(path)
+	equal(t, "the refused and the repeated", [2]int{again.Refused, again.SkippedAs[importer.Repeated]}, [2]int{1, 1})
 	equal(t, "the claims", n.store.Stats().Claims, 3)
 	n.wantOpen("of the regression", 1)
 }

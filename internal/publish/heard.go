@@ -2,7 +2,6 @@ package publish
 
 import (
 	"cmp"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
@@ -15,11 +14,11 @@ import (
 // noteResolveHeard gives a signed draft the AfterResolve that an earlier attempt had, or else that it needs, and signs it again.
 func (s *sealer) noteResolveHeard(p *Outcome, r *Draft) error {
 	resolves, err := s.resolvesOvertaking(p, r)
-	if len(resolves.Dates) == 0 || err != nil {
+	if err != nil {
 		return err
 	}
-	date, err := s.earlierNote(r, resolves.Dates)
-	if date == 0 && err == nil && !r.Dated && resolves.Heard > r.BuiltAt { // a time that the agent chose fixes the id
+	date, err := s.earlierNote(r, resolves.Followed)
+	if date == 0 && err == nil && r.follows(resolves.Heard) {
 		var made bool
 		if made, err = s.wasMade(p, r); !made {
 			date = resolves.Heard
@@ -28,8 +27,19 @@ func (s *sealer) noteResolveHeard(p *Outcome, r *Draft) error {
 	if date == 0 || err != nil {
 		return err
 	}
-	r.AfterResolve = date
+	if r.AfterResolve = date; s.moved != nil { // so that a later resolve of the batch passes it
+		s.moved[date] = move{r.At, max(s.moved[date].to, date+1)}
+	}
 	return s.sign(p, r)
+}
+
+// follows reports whether a new request is to follow a resolve of some date, which its node had heard.
+func (r *Draft) follows(resolve uint64) bool {
+	if r.Dated { // a time that the agent chose fixes the id
+		return false
+	}
+	// A built_at is by another clock than the node's. One that is a little slow would take the last builds before a right resolve for later.
+	return resolve > r.At && (r.BuiltAt == 0 || resolve > r.At+query.DateTolerance)
 }
 
 func (s *sealer) resolvesOvertaking(p *Outcome, r *Draft) (query.Overtaking, error) {
@@ -42,8 +52,7 @@ func (s *sealer) resolvesOvertaking(p *Outcome, r *Draft) (query.Overtaking, err
 // earlierNote returns the one of some dates that an earlier attempt has as its AfterResolve, or 0.
 func (s *sealer) earlierNote(r *Draft, dates []uint64) (uint64, error) {
 	attempt := *r
-	slices.Sort(dates)
-	for _, attempt.AfterResolve = range slices.Compact(dates) {
+	for _, attempt.AfterResolve = range dates {
 		if made, err := s.wasMadeAt(&attempt, r.At, s.wasMade); made || err != nil {
 			return attempt.AfterResolve, err
 		}
@@ -57,6 +66,6 @@ func (s *sealer) wasNoted(p *Outcome, r *Draft) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	date, err := s.earlierNote(r, resolves.Dates)
+	date, err := s.earlierNote(r, resolves.Followed)
 	return date != 0, err
 }

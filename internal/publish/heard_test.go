@@ -51,3 +51,34 @@ func TestNoNewLogFollowsARetractedResolve(t *testing.T) {
 		n.want("after a resolve with the right date", 1, 0)
 	})
 }
+
+func TestNoBuildFollowsAResolveThatIsOnlyALittleAhead(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		n.say(n.bob, in(4*time.Second, resolveOf(n.say(n.ann, in(0, sighting)))))
+		n.say(n.ann, in(0, builtAt(time.Now())))
+		n.want("on a node whose clock may be that slow", 1, 0)
+	})
+}
+
+func TestAResolveClosesTheLogsOfItsOwnBatch(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		fix := resolveOf(n.say(n.ann, in(0, sighting)))
+		n.say(n.bob, in(5*time.Minute, fix))
+		n.say(n.ann, in(0, logOf("1")), in(time.Microsecond, fix))
+		n.want("after it", 1, 0)
+	})
+}
+
+func TestALogThatFollowedAResolveIsFoundOnceItsGroupHasParted(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		link := n.say(n.bob, in(0, claim.Claim{Kind: claim.Observe, Subject: "s", SameAs: "other"}))
+		other := n.say(n.bob, in(0, claim.Claim{Kind: claim.Observe, Subject: "other", Verdict: "v"}))
+		n.say(n.bob, in(0, sighting), in(5*time.Minute, resolveOf(other)))
+		request := in(0, logOf("1"))
+		first := n.say(n.ann, request)
+		n.say(n.bob, in(0, retractionOf(link)))
+		if held, err := n.Queries.Claim(n.say(n.ann, request)); err != nil || held.ID != first || held.AfterResolve == 0 {
+			t.Errorf("it gave %v, and then %v after %d: %v", first, held.ID, held.AfterResolve, err)
+		}
+	})
+}

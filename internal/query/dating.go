@@ -34,7 +34,9 @@ type DatedQuery struct {
 type resolveTimes struct {
 	claims int
 	places []int
-	latest uint64
+	// followed has the AfterResolve of each observation with one, by its At.
+	followed map[uint64][]uint64
+	latest   uint64
 }
 
 // latestResolve returns a date that no resolve among the claims is after.
@@ -42,6 +44,11 @@ func (d *StepCache) latestResolve() uint64 {
 	for r := &d.resolves; r.claims < len(d.Claims); r.claims++ {
 		if c := &d.Claims[r.claims]; c.Role == counting.Resolution {
 			r.places, r.latest = append(r.places, r.claims), max(r.latest, c.At)
+		} else if c.BuiltAt > c.At && !slices.Contains(r.followed[c.At], c.BuiltAt) {
+			if r.followed == nil {
+				r.followed = map[uint64][]uint64{}
+			}
+			r.followed[c.At] = append(r.followed[c.At], c.BuiltAt)
 		}
 	}
 	return d.resolves.latest
@@ -108,34 +115,39 @@ func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo ui
 	return found, resolvedAt, err
 }
 
-// Overtaking is the resolves of a finding's group that are dated from a request's time on.
+// Overtaking is what bears on a request's AfterResolve.
 type Overtaking struct {
-	// Dates has the latest of any, and those of all that this node is sure to have had in time. Withdrawn ones count too.
-	Dates []uint64
-	// Heard is the date of the latest that is not withdrawn, if the node had that one in time, or else 0.
+	// Followed has that of each of its finding's observations with the request's date.
+	Followed []uint64
+	// Heard is the date of its group's latest resolve that is not withdrawn, if that is after the request's, and the node had it in time.
 	Heard uint64
 }
 
-// ResolvesOvertaking returns them for a request. In time means by heardBy. Its cost does not grow with the finding's other claims.
+// ResolvesOvertaking returns that for a request. In time means by heardBy. Its cost does not grow with the finding's other claims.
 func (q *Queries) ResolvesOvertaking(id claim.FindingID, at, heardBy uint64) (o Overtaking, err error) {
-	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) error {
-		if latest < max(1, at) {
-			return nil
+	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) (err error) {
+		var heard uint64
+		var dates []uint64
+		if latest > at {
+			heard, err = v.acceptedBy(heardBy)
 		}
-		heard, err := v.acceptedBy(heardBy)
 		for i := 0; i < len(stages) && err == nil; i++ {
-			err = v.WithStepCache(&stages[i], func(d *StepCache, _ int) error {
-				o.Dates = d.appendResolveDates(o.Dates, at, heard)
-				return nil
-			})
-		}
-		if len(o.Dates) > 0 && err == nil {
-			var f Finding
-			if f, _, err = v.Joining().finding(finding, false); slices.Contains(o.Dates, f.Joined().ResolvedAt) {
-				o.Heard = f.Joined().ResolvedAt
+			if s := &stages[i]; (s.Irregular || s.Head.Thinned()) && (latest > at || s.Number == finding) {
+				err = v.WithStepCache(s, func(d *StepCache, _ int) error {
+					if dates = d.appendResolveDates(dates, at+1, heard); s.Number == finding {
+						o.Followed = slices.Clone(d.resolves.followed[at])
+					}
+					return nil
+				})
 			}
 		}
-		o.Dates = append(o.Dates, latest)
+		if len(dates) == 0 || err != nil {
+			return err
+		}
+		f, _, err := v.Joining().finding(finding, false)
+		if slices.Contains(dates, f.Joined().ResolvedAt) {
+			o.Heard = f.Joined().ResolvedAt
+		}
 		return err
 	})
 	return o, err

@@ -27,7 +27,7 @@ A resolve passes only observations that were moved so, past a live resolve. So a
 
 These keep their dates, and gain the first option's mark after all, as `after_resolve` in [version 7 of blocks](an-unchanged-file-is-one-request.md#recording-the-place). A build gets it if the node had the resolve by its `built_at`.
 The index stores it in place of `built_at`, so no rule of counting changes, and none is dearer. The node goes over a finding's resolves, and not its claims as the draft did.
-A retry tries the date of each resolve that the node had, and of the latest. If the group has parted since, it is a second message.
+A retry tries those that the finding's observations of its date have. To try the dates of the group's resolves failed once the group had parted (5095).
 
 ## Cost, and what is left
 

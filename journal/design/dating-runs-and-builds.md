@@ -52,6 +52,6 @@ Taking each origin's latest open claim made a watch page, fall and page as one a
 ## Cost
 
 The counting rules start at feature level 4. Importing again with an older `--built-at` no longer closes anything: retract first. After a backdated resolve, a crash since then that gave no `--built-at` stays open.
-An import of a panic with `--built-at` reads up to 20,000 of that finding's observations.
+An import of a panic with `--built-at` or `--run` reads up to 20,000 of that finding's observations.
 
 Topic: Counting

@@ -51,7 +51,7 @@ type reruns struct {
 func (r *reruns) find(ctx context.Context, node *client.Client, round []Item) error {
 	for i := range round {
 		item := &round[i]
-		if item.Request == nil || item.observed == nil || item.observed.BuiltAt.IsZero() {
+		if item.Request == nil || item.observed == nil || item.observed.BuiltAt.IsZero() && !item.named {
 			continue
 		}
 		if run, _, _ := settingIn(item.observed.Evidence); slices.Contains(item.fileRuns, run) {
@@ -77,7 +77,7 @@ func (r *reruns) judge(ctx context.Context, node *client.Client, item *Item, run
 		if err != nil {
 			return err
 		}
-		if second := r.secondRun(&request, f.Joined().ResolvedAt, claims); second != "" {
+		if second := r.secondRun(&request, item.named, f.Joined().ResolvedAt, claims); second != "" {
 			item.fileRuns = append(item.fileRuns, second)
 			if item.heldUnder[run] != "" {
 				item.heldUnder[second] = item.heldUnder[run]
@@ -89,7 +89,8 @@ func (r *reruns) judge(ctx context.Context, node *client.Client, item *Item, run
 }
 
 // secondRun returns a request's, or "". It has one if some claims have that already, or have its run from older code and none can be of its report.
-func (r *reruns) secondRun(request *client.Request, resolved time.Time, claims []client.Claim) string {
+// Under a run that the user has named, it only ties copies to that, so any code will do.
+func (r *reruns) secondRun(request *client.Request, named bool, resolved time.Time, claims []client.Claim) string {
 	run, setting, log := settingIn(request.Evidence)
 	second := runName(sha256.Sum256(fmt.Appendln(nil, run, "at", setting.Lines)))
 	if slices.ContainsFunc(claims, naming(second)) {
@@ -106,7 +107,7 @@ func (r *reruns) secondRun(request *client.Request, resolved time.Time, claims [
 			slices.ContainsFunc(c.Evidence, func(e client.Evidence) bool { return e.SHA256 == log }) {
 			return ""
 		}
-		anyOlder = anyOlder || isNewer(request.BuiltAt, c, resolved)
+		anyOlder = anyOlder || named || isNewer(request.BuiltAt, c, resolved)
 	}
 	if !anyOlder {
 		return ""
