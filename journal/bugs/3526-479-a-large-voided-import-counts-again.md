@@ -16,3 +16,11 @@ have expired.
 **What is left.** A larger void under a total still lets its claims go. A set of spent keys beside the claims would make a count depend on more than the claims held, as in [K12](K12-a-copy-of-an-expired-report-counts.md).
 
 **Test.** `TestAVoidKeepsItsClaimsWithKeysUnlessTheyAreAFlood`.
+
+## With room to spare
+
+A flood went even from a store that held a tenth of its total. It now stays while there is no far horizon and the old claims fill at most a quarter of the total. It does not count towards the total, so it pushes out no confirmed finding.
+A store can therefore reach a quarter more than it otherwise would, once. Test: `TestAVoidedFloodStaysUntilOtherClaimsNeedItsRoom`.
+
+**Still open** in a lab that has reached its total, which must forget either the flood or as many witnesses. Once a voided line has gone, a lab that had it and one that had another hold the same claims,
+and the line is a repeat in the first and new in the second. The case now has a total that the flood fills by over a quarter.
