@@ -20,6 +20,15 @@ import (
 
 func TestWithheldTextLeavesTheDictionariesOnceItHasExpired(t *testing.T) {
 	t.Parallel()
+	sharedTextExpires(t, true)
+}
+
+func TestSharedTextLeavesTheDictionariesOnceItHasExpired(t *testing.T) {
+	t.Parallel()
+	sharedTextExpires(t, false)
+}
+
+func sharedTextExpires(t *testing.T, withheld bool) {
 	const secret = "correct horse battery staple"
 	l := lab.Up(t, lab.Plan{Nodes: 2})
 	a, requests := agentOf(t, l, 0, 0), observations("report", 1000)
@@ -42,7 +51,9 @@ func TestWithheldTextLeavesTheDictionariesOnceItHasExpired(t *testing.T) {
 		})
 	}
 	eventually(t, "the secret in each node's dictionary", func() bool { return leaks(0) && leaks(1) })
-	l.Administer(0, "withhold", claims[1])
+	if withheld {
+		l.Administer(0, "withhold", claims[1])
+	}
 	retain(l, time.Second, "--claims", "10")
 	awaitClaims(l, 980)
 	eventually(t, "the secret in none", func() bool { return !leaks(0) && !leaks(1) })

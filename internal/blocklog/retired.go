@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/pack"
@@ -12,10 +13,17 @@ import (
 
 // retired is the dictionaries that may have text which must not outlast its claims. Pack frees every file of them. It never changes.
 //
-// Its file has the edition and then the ids. It needs no checksum: no record depends on it.
+// Its file has the occasion, the waiting and then the ids. It needs no checksum: no record depends on it.
 type retired struct {
-	edition uint64
-	ids     []pack.DictionaryID
+	occasion
+	// waiting are to join the ids.
+	waiting, ids []pack.DictionaryID
+}
+
+// occasion has the last edition. So many dictionaries have been Waiting since the log had a Tally, until the Unix microsecond Due.
+type occasion struct {
+	Edition, Tally, Waiting uint64
+	Due                     int64
 }
 
 const retiredName = "retired"
@@ -25,15 +33,20 @@ const mostRetired = 1024
 
 func (l *Log) loadRetired() {
 	var r retired
-	if stored, _ := disk.ReadFile(l.fs, filepath.Join(l.dir, retiredName)); len(stored) >= 8 {
-		r = retired{binary.LittleEndian.Uint64(stored), make([]pack.DictionaryID, (len(stored)-8)/len(pack.DictionaryID{}))}
-		_, _ = binary.Decode(stored[8:], binary.LittleEndian, r.ids) // it is long enough
+	stored, _ := disk.ReadFile(l.fs, filepath.Join(l.dir, retiredName))
+	if n, err := binary.Decode(stored, binary.LittleEndian, &r.occasion); err == nil {
+		r.ids = make([]pack.DictionaryID, (len(stored)-n)/len(pack.DictionaryID{}))
+		_, _ = binary.Decode(stored[n:], binary.LittleEndian, r.ids) // it is long enough
+		waiting := min(r.Waiting, uint64(len(r.ids)))
+		r.waiting, r.ids = r.ids[:waiting], r.ids[waiting:]
 	}
 	l.retired.Store(&r)
 }
 
 func (l *Log) saveRetired(r *retired) error {
-	stored, _ := binary.Append(binary.LittleEndian.AppendUint64(nil, r.edition), binary.LittleEndian, r.ids) // the sizes are fixed
+	r.Waiting = uint64(len(r.waiting))
+	stored, _ := binary.Append(nil, binary.LittleEndian, r.occasion) // the sizes are fixed
+	stored, _ = binary.Append(stored, binary.LittleEndian, slices.Concat(r.waiting, r.ids))
 	err := disk.WriteAtomic(l.fs, filepath.Join(l.dir, retiredName), stored)
 	if err == nil {
 		l.retired.Store(r)
@@ -48,18 +61,45 @@ func (l *Log) isRetired(id pack.DictionaryID) bool { return slices.Contains(l.re
 func (l *Log) RetireDictionaries(edition uint64) error {
 	l.retiring.Lock()
 	defer l.retiring.Unlock()
-	was := l.retired.Load()
-	if was.edition == edition {
+	r := *l.retired.Load()
+	if r.Edition == edition {
 		return nil
 	}
+	r.Edition, r.Tally, r.waiting = edition, l.Tally(), l.allDictionaries()
+	return l.retireWaiting(r)
+}
+
+// RetireAfterDrop does the same, once a wait is over, for those that the log has at the first call after a drop. Neither a restart nor
+// a later drop puts that off, and a clock that steps back adds at most two more waits.
+func (l *Log) RetireAfterDrop(now time.Time, wait time.Duration) error {
+	l.retiring.Lock()
+	defer l.retiring.Unlock()
+	switch r := *l.retired.Load(); {
+	case len(r.waiting) == 0 && r.Tally != l.Tally(), r.Due > now.Add(2*wait).UnixMicro():
+		r.Tally, r.waiting, r.Due = l.Tally(), l.allDictionaries(), now.Add(wait).UnixMicro()
+		if len(r.waiting) > 0 {
+			return l.saveRetired(&r)
+		}
+	case len(r.waiting) > 0 && r.Due <= now.UnixMicro():
+		return l.retireWaiting(r)
+	}
+	return nil
+}
+
+func (l *Log) allDictionaries() []pack.DictionaryID {
 	l.mu.Lock()
 	ids := append(l.neededDictionaries(), l.current.Load().ID())
 	l.mu.Unlock()
 	if expected := l.dictionaries.expected.Load(); expected != nil {
 		ids = append(ids, *expected)
 	}
-	ids = append(ids, was.ids[:min(len(was.ids), mostRetired)]...)
-	return l.saveRetired(&retired{edition, slices.DeleteFunc(ids, pack.DictionaryID.IsZero)})
+	return slices.DeleteFunc(ids, pack.DictionaryID.IsZero)
+}
+
+// retireWaiting needs retiring.
+func (l *Log) retireWaiting(r retired) error {
+	r.Due, r.waiting, r.ids = 0, nil, slices.Concat(r.waiting, r.ids[:min(len(r.ids), mostRetired)])
+	return l.saveRetired(&r)
 }
 
 // leaveRetired sees to it that the current dictionary is not retired, and that the files which use any that is are worth packing. It needs rewriting.
@@ -101,5 +141,5 @@ func (l *Log) reinstate(id pack.DictionaryID, since *retired) error {
 	if l.retired.Load() != since || !l.isRetired(id) {
 		return nil
 	}
-	return l.saveRetired(&retired{since.edition, slices.DeleteFunc(slices.Clone(since.ids), func(other pack.DictionaryID) bool { return other == id })})
+	return l.saveRetired(&retired{since.occasion, since.waiting, slices.DeleteFunc(slices.Clone(since.ids), func(other pack.DictionaryID) bool { return other == id })})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -53,6 +54,34 @@ func TestARetiredDictionaryLeavesTheDisk(t *testing.T) {
 			if wantRecords(t, l, records); anyDictionaryHas(t, fs, secret) {
 				t.Fatalf("%d claims, round %d: the secret is still in one of %v", claims, round, fs.Files("log"))
 			}
+		}
+	}
+}
+
+func TestDictionariesRetireOneWaitAfterTheFirstDrop(t *testing.T) {
+	fs, began := disktest.New(), time.Unix(1<<30, 0)
+	l, used := open(t, fs), pack.Train(packtest.Blocks(98, 50))
+	l.StartPacking()
+	records := writeClaims(t, l, 1, 10, used)
+	for i, step := range []struct {
+		minute         time.Duration
+		drops, retired bool
+	}{{minute: -500}, {minute: -100}, {minute: 900, drops: true}, {minute: 0}, {minute: 59, drops: true}, {minute: 60, retired: true}} {
+		if step.drops {
+			_, err := l.Propose(func(add func(Span)) error { add(Span{records[i].Position, records[i].End()}); return nil }, nil, l.Tally()+1)
+			must(t, err)
+			must(t, l.Adopt())
+		}
+		must(t, l.RetireAfterDrop(began.Add(step.minute*time.Minute), time.Hour))
+		fs = fs.Crash(nil)
+		if l = open(t, fs); l.isRetired(used.ID()) != step.retired {
+			t.Fatalf("at minute %d, retired is %v", step.minute, !step.retired)
+		}
+	}
+	for hour, waits := range []bool{true, false, false} { // the second drop has a wait of its own
+		must(t, l.RetireAfterDrop(began.Add(time.Duration(2+hour)*time.Hour), time.Hour))
+		if got := l.retired.Load().Due != 0; got != waits {
+			t.Errorf("at hour %d, waiting is %v", 2+hour, got)
 		}
 	}
 }

@@ -49,6 +49,9 @@ const (
 	mostPackers              = 8
 	// mostPutOff is the gain beyond which packing goes on even during a backlog.
 	mostPutOff = 512 << 20
+	// A dictionary may have the text of claims that a drop has taken. To replace it the whole log is packed again, so that
+	// waits about a hundred times as long as it takes.
+	retireWaitPerClaim, leastRetireWait = 2 * time.Millisecond, 3 * time.Second
 )
 
 // logPacker packs what came plain. It takes a fifth of a core, or half of all cores once it has fallen behind.
@@ -91,6 +94,8 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 		return false, nil
 	} else if err := p.retire(); err != nil {
 		return false, err
+	} else if err := s.log.RetireAfterDrop(time.Now(), max(leastRetireWait, time.Duration(s.now().ledger.Held())*retireWaitPerClaim)); err != nil {
+		return false, err
 	}
 	pace := blocklog.Pace{Idle: p.idle(), Workers: p.workers, Widen: s.options.Widen}
 	switch asked := s.packingPutOff.Load(); {
@@ -108,7 +113,7 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 	}), pace)
 }
 
-// retire has the log replace its dictionaries each time that a withheld claim has expired, since any of them may have its text.
+// retire has the log replace its dictionaries with no such wait each time that a withheld claim has expired, since any of them may have its text.
 func (p *logPacker) retire() error {
 	s := p.store
 	withheld, _ := s.options.Signers.Withheld()

@@ -14,4 +14,9 @@ Fixed by [keeping only what three claims repeat](../design/dictionaries-of-repea
 That still stayed, even if it was withheld. Now each node retires all its dictionaries when a withheld claim has expired, makes one from the claims that stay, and packs its log again.
 See [dictionaries of repeats](../design/dictionaries-of-repeats.md#retiring-them). Tests: `TestARetiredDictionaryLeavesTheDisk` and `TestWithheldTextLeavesTheDictionariesOnceItHasExpired`.
 
-**What is left.** Shared text that nobody withheld, and the dictionaries in backup folders.
+## Text that nobody withheld
+
+Any drop now retires the dictionaries that a node then has, [after a wait](../design/dictionaries-of-repeats.md#after-any-drop) that grows with the store.
+Tests: `TestSharedTextLeavesTheDictionariesOnceItHasExpired` and `TestDictionariesRetireOneWaitAfterTheFirstDrop`.
+
+**What is left.** The text stays for that wait, and in the dictionaries of backup folders.

@@ -62,4 +62,13 @@ A node counts the withheld claims that have expired. Each time that number chang
 The cost is one packing of the whole log on each node, at a fifth of a core, for each cut that takes a withheld claim. A new or upgraded node of such a lab does it once too. It was not measured on a large store.
 One dictionary then serves claims of all ages, and each node has its own.
 
+## After any drop
+
+Retiring at each drop costs too much only because drops can come often. So a node lists its dictionaries at a drop, and retires those 2 ms later for each claim that it holds. The list and its date are in `log/retired`.
+A drop during that wait begins the next, so text outlasts its claims by at most two waits and one packing.
+
+The first draft retired all that a node had when its wait ended. By reading, a node that was a second later than the one which packs for the lab then retired that one's new dictionary too, and packed every new claim again.
+
+A lab of 200 million claims packs each log again every 4.6 days. We estimate that at a hundredth of a core on average, and it writes the whole log once. It was not measured.
+
 Topic: The store
