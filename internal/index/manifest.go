@@ -127,6 +127,16 @@ func readManifest(fsys disk.FS, dir string) (m *manifest, sound bool, err error)
 	return decodeManifest(b)
 }
 
+// MetaIn returns that of the last commit in a folder, whichever release made it, or nil if it cannot be read.
+func MetaIn(fsys disk.FS, dir string) []byte {
+	var m struct{ Meta []byte }
+	if b, err := disk.ReadFile(fsys, filepath.Join(dir, manifestName)); err == nil && endsInSum(b) {
+		_, body, _ := bytes.Cut(b, []byte("\n"))
+		_, _ = cbor.UnmarshalFirst(body, &m)
+	}
+	return m.Meta
+}
+
 // mendManifest writes a damaged manifest again. If it cannot, the next commit does.
 func (db *DB) mendManifest() {
 	_ = db.writeManifest()

@@ -3,12 +3,15 @@ package node_test
 import (
 	"fmt"
 	"hash/crc32"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/node"
 )
 
@@ -24,5 +27,17 @@ func TestVerifyPassesAStoreWhoseSavedPositionHasExpired(t *testing.T) {
 			r.must(os.WriteFile(path, fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600))
 		}
 		r.verify(16)
+	})
+}
+
+func TestVerifyFindsThatACollectedStoreOfAReleaseHasLostRecords(t *testing.T) {
+	eachRecording(t, "collected", func(r release) {
+		files, err := filepath.Glob(filepath.Join(r.nodeDir(), node.DataDir, "log", "*.kept"))
+		r.must(err)
+		r.must(os.Remove(files[len(files)-1]))
+		report, err := node.Verify(r.Context(), r.nodeDir(), slog.New(slog.DiscardHandler), nil)
+		if err != nil || !slices.Contains(report.Problems, manifest.ErrLogLost.Error()) {
+			r.Errorf("verify gave %+v and %v", report, err)
+		}
 	})
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -49,6 +51,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	if problem := manifest.Check(overlay, filepath.Join(o.Dir, manifest.Name)); problem != nil {
 		a.problem(nil, problem.Error())
 	}
+	committed := index.MetaIn(overlay, filepath.Join(o.Dir, indexDir)) // before any rebuild
 	s, err := recoverStore(o, func(problem string) { a.Problems = append(a.Problems, problem) })
 	if err != nil {
 		return a.Report, err
@@ -59,7 +62,7 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 	if found := s.manifest.Found(); found.Inner.Damaged || found.Outer.Damaged {
 		a.problem(nil, manifest.ErrDamaged.Error())
 	}
-	if s.atOpen.LacksInner || s.atOpen.LacksOuter {
+	if s.atOpen.LacksInner || s.atOpen.LacksOuter || s.holdsLessThan(committed) {
 		a.problem(nil, manifest.ErrLogLost.Error())
 	}
 	if problem := s.manifest.Found().CheckRecords(o.Manifest.Start); problem != nil {
@@ -78,6 +81,21 @@ func Verify(ctx context.Context, o Options, progress func(done, total uint64)) (
 		a.Problems, err = append(a.Problems, err.Error()), nil
 	}
 	return a.Report, errors.Join(err, s.closeFiles())
+}
+
+// holdsLessThan reports whether the store has fewer claims than the index with some meta had, with no drop since. That is the only
+// evidence of a loss where no manifest says what was flushed.
+func (s *Store) holdsLessThan(meta []byte) bool {
+	var was struct { // the head of every release begins so, and has the log's serial further on
+		_            [2]uint8
+		Head         Mark
+		End, Dropped uint64
+	}
+	n, err := binary.Decode(meta, binary.BigEndian, &was)
+	if found := s.manifest.Found(); err != nil || found.Inner.Flushed != nil || found.Outer.Flushed != nil || s.log.Serial() == 0 {
+		return false
+	}
+	return bytes.Contains(meta[n:], binary.BigEndian.AppendUint64(nil, s.log.Serial())) && s.now().ledger.Held() < was.Head.Claims-was.Dropped
 }
 
 // audit checks that each claim is signed, is found by its id and follows its parents.

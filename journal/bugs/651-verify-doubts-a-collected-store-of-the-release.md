@@ -12,4 +12,5 @@ The list of dropped records says where the log ended at the last drop, but not w
 **Fix.** `verify` now passes over that one check where it cannot be made: an earlier release's index, no receipt, a log that has dropped claims, and no damage found in it. So such a store that has lost whole records from its end
 is called sound. It is what the store's own release says of it, and a start still takes the disk for an old one. To report a loss on no evidence was the worse error. Without the fix, `TestVerifyPassesAStoreWhoseSavedPositionHasExpired` got the false alarm.
 
-That rest is open, and its case is `test/open/651-verify-passes-a-short-store-that-0.2.0-collected.py`. Left to try: read the log's end from 0.2.0's own index, which this program otherwise never opens.
+**The rest.** Every release's index begins its last commit with how many claims it held, and names the log's last drop. Where no manifest says what was flushed, `verify` now reads that before the rebuild,
+and reports a store that holds fewer with no drop since. Test: `TestVerifyFindsThatACollectedStoreOfAReleaseHasLostRecords`. Records that came after that commit, on a node that was killed, are still not vouched for.
