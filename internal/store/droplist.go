@@ -56,4 +56,17 @@ func (s *Store) mendDropsBeforeRebuild(h *head) {
 	}
 }
 
+// tallyDropsBeforeRebuild gives the log that index's count of dropped claims, if it has none. The manifest's may have been lost
+// with the power, and the rebuild would then take them for a loss. After any error it goes by the manifest's.
+func (s *Store) tallyDropsBeforeRebuild(h *head) {
+	if _, doubt := s.log.DropsDoubt(); doubt != nil || h.Version != indexVersion || s.log.Settle(h.LogSerial) != nil {
+		return
+	} else if h.LogSerial == 0 || h.LogSerial != s.log.Serial() || s.log.Tally() != 0 {
+		return
+	}
+	if _, err := s.log.Propose(func(func(blocklog.Span)) error { return nil }, s.log.Note(), h.Dropped); err == nil {
+		_ = s.log.Adopt()
+	}
+}
+
 var errDropCutShort = fmt.Errorf("%w: a collection was cut short", ledger.ErrInconsistent)
