@@ -136,3 +136,32 @@ func checkRoomGivenBack(t *testing.T, size uint64, uncounted func(*DB) int64) {
 	}
 	must(t, db.Close())
 }
+
+// The oldest run fits only once the next has shrunk.
+func TestASieveGoesOnAfterARunThatFindsNoRoom(t *testing.T) {
+	fs, rng := disktest.New(), rand.New(rand.NewPCG(5, 5))
+	db, err := Open(fs, testDir, testTables, testColumns)
+	must(t, err)
+	const each, size = 2000, 400
+	for n := range uint64(2 * each) {
+		db.Table("rising").Put(binary.BigEndian.AppendUint64(nil, n), randomBytes(rng, size))
+		if n%each == each-1 {
+			must(t, db.Freeze(nil)())
+		}
+	}
+	db.merges.Wait()
+	before := fs.Used()
+	fs.SetCapacity(before + each*size*8/10)
+	sift := Unless(func(key, _ []byte) bool {
+		n := binary.BigEndian.Uint64(key)
+		return n%2 == 1 || n >= each && n%4 == 2
+	})
+	if err := db.Sieve(t.Context(), "rising", sift); err == nil || ignoreFull(err) != nil {
+		t.Fatalf("the first try gave %v", err)
+	}
+	must(t, db.Sieve(t.Context(), "rising", sift))
+	if left := fs.Used(); left > before/2 {
+		t.Errorf("%d bytes are left of %d", left, before)
+	}
+	must(t, db.Close())
+}

@@ -1,10 +1,10 @@
 package index
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
+
+	"tallowreach.example/echomem/internal/disk"
 )
 
 const (
@@ -56,15 +56,23 @@ func (db *DB) Repack(ctx context.Context) error {
 	return db.mergeEach(ctx, plans)
 }
 
-// mergeEach passes over runs that are being merged.
-func (db *DB) mergeEach(ctx context.Context, plans []*merge) (err error) {
+// mergeEach passes over runs that are being merged. It goes on after one that finds no room, since the next may make some.
+func (db *DB) mergeEach(ctx context.Context, plans []*merge) (full error) {
 	for _, m := range plans {
-		if err = cmp.Or(err, ctx.Err()); err == nil && db.reserveIfFree(m) {
+		err := ctx.Err()
+		if err == nil && db.reserveIfFree(m) {
 			// Each frees its input before the next needs room.
-			err = errors.Join(db.merge(ctx, m), db.writeManifest())
+			if err = db.merge(ctx, m); err == nil {
+				err = db.writeManifest()
+			}
+		}
+		if disk.IsFull(err) {
+			full = err
+		} else if err != nil {
+			return err
 		}
 	}
-	return err
+	return full
 }
 
 // worthMerging returns a plan to merge runs without their dead entries, or none.

@@ -125,7 +125,7 @@ func (h *health) fail(cause error) error {
 // needsRebuild reports whether the index can no longer be trusted to match the log.
 func needsRebuild(err error) bool {
 	return errors.Is(err, index.ErrCorrupt) || errors.Is(err, blocklog.ErrDamaged) ||
-		errors.Is(err, lineage.ErrMalformed) || errors.Is(err, ledger.ErrInconsistent)
+		errors.Is(err, lineage.ErrMalformed) || errors.Is(err, ledger.ErrInconsistent) || errors.Is(err, errBloated)
 }
 
 // judgeRead takes the store out of service if err shows that it cannot be trusted.

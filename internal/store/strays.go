@@ -88,7 +88,7 @@ func (s *Store) recallStrays() {
 
 // disownStrays comes after the replay, and before any block leaves the pool. If the store has lost nothing, an unclaimed stray was in
 // neither the index nor the pool. So if it is old, its claim has been dropped, by a release that took only the other record.
-// It leaves the pool, as do the old blocks that were overlooked.
+// It leaves the pool, as do the old blocks that were overlooked. It leaves the log too, since a later rebuild may be unable to tell.
 func (s *Store) disownStrays(ctx context.Context) error {
 	all, found, gone := &s.strays, &s.atOpen, map[claim.ID]bool{}
 	defer func() { all.unclaimed, all.overlooked = nil, nil }()
@@ -112,7 +112,11 @@ func (s *Store) disownStrays(ctx context.Context) error {
 		return nil
 	}
 	s.writer.betweenTurns(func(w *writer) { w.pool.Discard(gone) })
-	if err := s.compactPool(ctx); !errors.Is(err, ErrUnwritable) {
+	err := s.compactPool(ctx)
+	if _, spare := all.now(); err == nil && len(spare) > 0 {
+		err = cmp.Or(s.compactor.DropStrays(), s.Settle())
+	}
+	if !errors.Is(err, ErrUnwritable) {
 		return err
 	}
 	return nil

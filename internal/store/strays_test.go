@@ -43,6 +43,16 @@ func TestARebuildBringsBackNoStrayOfADroppedClaim(t *testing.T) {
 	}
 }
 
+// A rebuild that knows no horizon accepts every sound record, as that of an earlier release does.
+func TestTheStartThatFindsAStrayOfADroppedClaimTakesItFromTheLog(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	fs := w.withStraysOfADrop(t)
+	open(t, w.pastTheHorizon(fs))
+	fs = fs.Crash(nil)
+	removeIndexOf(t, fs)
+	w.keepsItsDrop(open(t, w.asNode(fs)), w.claims[:30])
+}
+
 func TestAfterNewDamageNoStrayPassesForDropped(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	fs := w.withStraysOfADrop(t)

@@ -10,10 +10,14 @@ CONTROL the publishing stops early.
 
 **Promise:** a drop "works even on a full disk" (docs/expiry.md). K28 is alike, but there only 507s remain.
 
-**Cause:** not traced. A stuck node holds 400 claims, and two index runs of 4.4 MiB each, with 0.5 MiB free: too little to rewrite either. It shows in
-some runs only.
+**Cause.** It showed in two runs of six, on three nodes, whose folders were kept. An index shrinks by copying what stays, and only after a commit. That commit wrote 4.7 MB, nearly all dead, into the room that the reserve had left.
+Its tables share one file, which goes only when all have been copied, and under 0.4 MB was free. The first run that did not fit also stopped the rest. After a restart, a merge that had no room could hide its runs from the sieve, which was not tried again.
 
-**Not fixed yet.** It did not show in 13 more runs of its case. Nor did it in 72 stores of 9 to 17 MiB that were filled, dropped from in parts, and filled again.
-By reading, `shrinkTables` stops at the first run that has no room, though a later one might free some. Left to try: go on to the others, keep room to rewrite the largest run of the index, or rebuild it from the log.
+**Fix.** The sieve goes on after a run or a table that does not fit, and on a tight disk it waits for merges. That freed two of the three folders.
+If ten tries in a row still find no room, and a new index would make enough, a store of at most 400,000 claims is reopened and rebuilds it. That freed the third. The rebuild ends cursors as any other does.
 
-Its case is `test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py`.
+**What failed.** A merge asks for twice its size. Letting the sieve ask for only once did not free the third folder, and took its disk down to 24 KB.
+
+**What is left.** A larger store is not rebuilt. Its drops free far more of the log than one commit takes, and none has been seen stuck.
+
+**Tests.** `TestASieveGoesOnAfterARunThatFindsNoRoom` and `TestAnIndexWithNoRoomToShrinkIsRebuiltIfThatHelps`. The wait for merges was tried only on the kept folder.

@@ -4,6 +4,6 @@ Found by a model that tried to break the fix of [3309b](3309b-a-stray-of-the-las
 
 **Cause,** by reading. The spare records stay in the log until the next drop. Going back before that has the earlier release rebuild the index, and that accepts them.
 
-**Still open.** Left to try: drop them from the log at the start that finds them, which needs a commit of the index.
+**Fix.** The start that finds them takes them from the log, by a drop of no claim. It costs that start one commit of the index. On a full disk they still wait for the next drop.
 
-Its case is `test/open/4656-a-second-upgrade-brings-dropped-claims-back.py`.
+**Test.** `TestTheStartThatFindsAStrayOfADroppedClaimTakesItFromTheLog`.

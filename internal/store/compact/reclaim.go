@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/ledger"
@@ -74,6 +75,9 @@ func (c *Compactor) reclaimIndex(ctx context.Context) error {
 	if err == nil {
 		err = c.host.Checkpoint()
 	}
+	if err == nil && !c.host.Roomy() { // a merge hides its runs from the sieve, and may then find no room itself
+		err = c.DB.AwaitMerges(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -103,8 +107,9 @@ func (c *Compactor) change(ctx context.Context, fn func()) error {
 	return c.host.Turn(func() error { fn(); return nil })
 }
 
-// shrinkTables follows a checkpoint. It needs no turn of the writer.
+// shrinkTables follows a checkpoint. It needs no turn of the writer. A table that finds no room holds up no other.
 func (c *Compactor) shrinkTables(ctx context.Context, tracer *tally.Tracer) error {
+	var full error
 	for _, table := range append(slices.Clip(c.Tables), index.TableSpec{Name: index.Carried}) {
 		var sift index.Sifter
 		err := c.host.Read(func(p tally.Pinned) error {
@@ -121,9 +126,16 @@ func (c *Compactor) shrinkTables(ctx context.Context, tracer *tally.Tracer) erro
 			}
 			return c.DB.Sieve(ctx, table.Name, sift)
 		})
-		if err != nil {
+		if disk.IsFull(err) {
+			full = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return c.DB.Repack(ctx)
+	err := cmp.Or(c.DB.Repack(ctx), full)
+	c.cramped.Store(disk.IsFull(err))
+	return err
 }
+
+// Cramped reports whether the index has runs that are worth shrinking, and the last try found no room for that.
+func (c *Compactor) Cramped() bool { return c.cramped.Load() }
