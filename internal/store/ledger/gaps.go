@@ -27,7 +27,14 @@ func (s State) CheckFitsGap(m Mark) error {
 	if s.Base == 0 || m.Claims < s.Base || m.Claims > s.Head.Claims || s.WasDropped(m.Claims) {
 		return ErrGone
 	}
-	return s.checkInGap(m, blocklog.Span{To: s.log.EndAtDrop()})
+	if m.Claims == s.Head.Claims {
+		return s.checkInGap(m, s.log.EndAtDrop())
+	}
+	next, err := s.place(m.Claims)
+	if err != nil {
+		return err
+	}
+	return s.checkInGap(m, next.position)
 }
 
 // Renumber returns this index's mark for an earlier one's, given the position in the log at which that was, or ErrGone.
@@ -35,11 +42,12 @@ func (s State) Renumber(m Mark, end blocklog.Position) (ours Mark, err error) {
 	if ours, err = s.MarkBefore(end); err != nil || ours.Stamp == m.Stamp {
 		return ours, err
 	}
-	return ours, s.checkInGap(Mark{ours.Claims, m.Stamp}, blocklog.Span{From: end - min(end, longestRecord), To: min(end, s.log.EndAtDrop())})
+	return ours, s.checkInGap(Mark{ours.Claims, m.Stamp}, end)
 }
 
-// checkInGap returns ErrGone unless a mark's stamp is that of a position in a span, and between the held claims on either side of the mark.
-func (s State) checkInGap(m Mark, within blocklog.Span) error {
+// checkInGap returns ErrGone unless a mark's stamp is that of a record that could end at a position, and lies between the held claims on either side of the mark.
+func (s State) checkInGap(m Mark, end blocklog.Position) error {
+	within := blocklog.Span{From: end - min(end, longestRecord), To: min(end, s.log.EndAtDrop())}
 	var sides []place
 	if seq, held := s.Prev(m.Claims); held {
 		before, err := s.place(seq)
