@@ -13,7 +13,8 @@ say that nothing was published.
 **Cause:** Item.conclude in internal/tools/importer/requests.go keeps only the text of an item's problem, so a 503 or 507 of one item counts as a bad
 line. The claims are in fact held, and count once the link is back.
 
-**Fix:** items that the node cannot judge now are sent again for 15 s, and then stop the import with 3. A full pool, damage or a slow answer depends
-on what the item cites, and a later line may mend it. Such an item is still refused alone, and the code is 3 if all refusals are of that kind.
+**Fix:** items that are `unkept` are sent again for 15 s, and then stop the import with 3. Any other passing refusal is of its item alone, and the
+code is 3 if all refusals are of that kind. The first fix sent those again too, and bred [5093](5093-a-line-that-is-put-off-escapes-a-retraction.md) and
+[5094](5094-one-line-stalls-an-import-for-a-whole-split.md).
 
 **Test:** `TestAnItemThatIsRefusedForNowIsNoBadInput`.

@@ -76,7 +76,8 @@ type batch struct {
 	results  []client.Result
 }
 
-// putOff is why the node could not judge some items of a batch that it answered. No client retries those.
+// putOff says that some items are signed, but on no permanent node yet. Only those are sent again. Any other
+// that was refused for now would be signed after the items that follow it, and so escape their retractions.
 type putOff struct{ error }
 
 func (p putOff) Unwrap() error { return p.error }
@@ -97,7 +98,7 @@ func (b batch) sendWithRetries(ctx context.Context, node *client.Client) error {
 	return b.send(ctx, node)
 }
 
-// send publishes the requests that have no result. A refusal that follows one which is put off may be its effect, and so is put off too.
+// send publishes the requests that have no result.
 func (b batch) send(ctx context.Context, node *client.Client) error {
 	var places []int
 	var requests []RawRequest
@@ -107,20 +108,12 @@ func (b batch) send(ctx context.Context, node *client.Client) error {
 		}
 	}
 	answers, err := node.PublishBatchJSON(ctx, requests)
-	var later error
 	for i, answer := range answers {
-		if later == nil && isOfTheNode(answer.Error) {
-			later = putOff{answer.Error}
-		}
-		if later == nil || answer.Error == nil {
+		if answer.Error != nil && answer.Error.Type == client.ProblemUnkept {
+			err = cmp.Or[error](err, putOff{answer.Error})
+		} else {
 			b.results[places[i]] = answer
 		}
 	}
-	return cmp.Or(err, later)
-}
-
-// isOfTheNode reports whether an item was refused for now, as any other would have been. A refusal that
-// depends on what the item cites must not stop an import, since a later item may be what mends it.
-func isOfTheNode(p *client.Problem) bool {
-	return p != nil && p.Temporary() && !slices.Contains([]client.ProblemType{client.ProblemPoolFull, client.ProblemMending, client.ProblemTooSlow}, p.Type)
+	return err
 }

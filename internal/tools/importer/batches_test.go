@@ -50,7 +50,8 @@ func TestAnItemThatIsRefusedForNowIsNoBadInput(t *testing.T) {
 	}{
 		{client.ProblemUnkept, 4 * time.Second, 3, 0, 0, false},
 		{client.ProblemUnkept, time.Hour, 2, 0, 0, true},
-		{client.ProblemDiskFull, time.Hour, 2, 0, 0, true},
+		{client.ProblemDiskFull, time.Hour, 2, 1, 1, false},
+		{client.ProblemUndecided, 4 * time.Second, 2, 1, 1, false},
 		{client.ProblemPoolFull, time.Hour, 2, 1, 1, false},
 		{client.ProblemInvalid, time.Hour, 2, 1, 0, false},
 	} {
@@ -61,7 +62,7 @@ func TestAnItemThatIsRefusedForNowIsNoBadInput(t *testing.T) {
 				t.Fatal(err)
 			}
 			node := &hiccupingNode{problem: c.problem, until: time.Now().Add(c.lasts)}
-			im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+			im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}, OnWait: func(string) {}}
 			err = im.Publish(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: node})), source)
 			if client.Temporary(err) != c.stops || im.Summary.Stored != c.stored || im.Summary.Refused != c.refused || im.RefusedForNow != c.forNow {
 				t.Errorf("%s for %v: %+v, %d for now, %v", c.problem, c.lasts, im.Summary, im.RefusedForNow, err)
