@@ -140,6 +140,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Reconciling sets of ids](design/reconciling.md)
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
+- [Standing back](design/standing-back.md)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
 - [Where a heal's time goes](design/where-a-heals-time-goes.md)
 
@@ -160,6 +161,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
 - [Halving the operator's pages](design/the-operators-pages.md)
 - [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
+- [Which claims wait for a backup](design/waiting-for-a-backup.md)
 - [What backups rest on](design/what-backups-rest-on.md)
 - [Who may call what](design/who-may-call-what.md)
 
@@ -275,6 +277,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [An outsider's record of failing labs](measurements/an-outsiders-record.md)
 - [Checking the tests that were changed for level 4](measurements/checking-the-tests-changed-for-level-4.md)
 - [Checking the tests that were changed for the new counts](measurements/checking-the-tests-changed-for-the-new-counts.md)
+- [Damage to each file of a node](measurements/damage-to-each-file.md)
 - [Reading the design as a newcomer](measurements/design-review.md)
 - [Failures after the new store](measurements/failures-after-the-new-store.md)
 - [The last check](measurements/final-check.md)
@@ -314,9 +317,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [K15. A wrong clock that nobody outvotes](bugs/K15-a-wrong-clock-that-nobody-outvotes.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
 - [K3. The two roots hold each other's second copies](bugs/K3-the-roots-hold-each-others-copies.md)
+- [K38. A drop ends an export or a paged list](bugs/K38-a-drop-ends-an-export-or-a-list.md)
 - [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
 - [K40. Pages that queued got `too-slow`](bugs/K40-pages-that-queued-got-too-slow.md)
 - [K42. A test started labs until it won a race](bugs/K42-a-test-started-labs-until-it-won-a-race.md)
+- [K47b. A refilled node refuses an overtaken retry](bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)
 - [K5. A side that is cut off drops by a policy that was loosened](bugs/K5-a-side-that-is-cut-off-drops-by-a-policy-that-was-loosened.md)
 - [K58. An audit missed claims that went and came back](bugs/K58-an-audit-missed-claims-that-went-and-came-back.md)
 - [K6. An export succeeds without claims that only two lost disks held](bugs/K6-an-export-after-two-disks-are-lost.md)
@@ -1234,6 +1239,32 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4923. A watch that was behind fell further behind](bugs/4923-a-watch-that-is-behind-falls-further-behind.md)
 - [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
 - [4925. A test waited a real millisecond](bugs/4925-a-test-waited-a-real-millisecond.md)
+- [5000. After any void, a pager paged a bug that it had reported as expired](bugs/5000-after-any-void-a-pager-pages-an-expired-bug.md)
+- [5030. A pager that was behind many voids never reported again](bugs/5030-a-pager-behind-many-voids-never-reports-again.md)
+- [5031. Each retraction of a shared log stalled every pager](bugs/5031-each-retraction-of-a-shared-log-stalls-every-pager.md)
+- [5032. A conclusion's numbers changed under one version](bugs/5032-a-conclusions-numbers-change-under-one-version.md)
+- [5033. Forty imports of one folder stalled the pager](bugs/5033-forty-imports-of-one-folder-stall-the-pager.md)
+- [5034. Each conclusion from a hot crash read it whole](bugs/5034-each-conclusion-from-a-hot-crash-reads-it-whole.md)
+- [5060. A power cut before an upgrade makes whole disks count as lost](bugs/5060-a-power-cut-before-an-upgrade-makes-whole-disks-count-as-lost.md)
+- [5061. `upgrade finalize` misses a full node that has gone back](bugs/5061-finalize-misses-a-full-node-that-has-gone-back.md)
+- [5062. A refused withholding shows on one node](bugs/5062-a-refused-withholding-shows-on-one-node.md)
+- [5063. A refused record takes effect later](bugs/5063-a-refused-record-takes-effect-later.md)
+- [5064. A lab of one cannot rekey its node](bugs/5064-a-lab-of-one-cannot-rekey-its-node.md)
+- [5065. A rekey destroys the records of the old bundle](bugs/5065-a-rekey-destroys-the-records-of-the-old-bundle.md)
+- [5090. A refused line was skipped as repeated](bugs/5090-a-refused-line-is-skipped-as-repeated.md)
+- [5091. A copy of a panic counted across a split](bugs/5091-a-copy-of-a-panic-counts-and-reopens-across-a-split.md)
+- [5092. A slow clock reopened a bug for old code](bugs/5092-a-slow-clock-reopens-a-bug-for-old-code.md)
+- [5093. A line that was put off escaped its file's retraction](bugs/5093-a-line-that-is-put-off-escapes-a-retraction.md)
+- [5094. One line stalled an import for a whole split](bugs/5094-one-line-stalls-an-import-for-a-whole-split.md)
+- [5095. A retry undid a retraction once a group had parted](bugs/5095-a-retry-undoes-a-retraction-once-a-group-has-parted.md)
+- [5096. A second import after a rekey closed regressions](bugs/5096-a-second-import-after-a-rekey-closes-regressions.md)
+- [5097. A fast resolve hides a conclusion](bugs/5097-a-fast-resolve-hides-a-conclusion.md)
+- [5098. A line with an early built_at was refused for good](bugs/5098-a-line-with-an-early-built-at-is-refused-for-good.md)
+- [5099. A file's resolve did not close its own sighting](bugs/5099-a-files-resolve-does-not-close-its-own-sighting.md)
+- [5340. A lone node that is backed up, and keeps crashing, expires nothing](bugs/5340-a-lone-node-that-crashes-expires-nothing.md)
+- [5360. A damaged key file names no remedy](bugs/5360-a-damaged-key-file-names-no-remedy.md)
+- [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
+- [5401. A foreign event id could fit a gap in the log](bugs/5401-a-foreign-event-id-fitted-a-gap.md)
 
 ### Reviews and whole-lab checks
 
