@@ -28,3 +28,8 @@ Each is one run. The real ones were on a far busier machine than the run above, 
 So the search causes most of the dials, but slowing it was not seen to make a lab ready sooner, and it was not kept. Sending small backlogs along the trees while no peer is ready has not been tried.
 
 [A second run](../measurements/a-thousand-nodes.md) gave each node half a core. Under a third of the nodes were ready for 28 s, and none for about 10 s.
+
+## Since then
+
+The loop is now shown, with a second through the search. [Telling live claims apart](../design/telling-live-claims-from-a-backlog.md) took the case's comparisons from 31 a node to 19, on average over 12 seeds, against its limit of 15.
+The lab was ready hardly sooner, and the change was not kept.

@@ -18,3 +18,4 @@ before a block comes. CONTROL=1 leaves the link unlimited.
 **Fix.** Nodes whose pulls across are starved [stand back](../design/standing-back.md) one by one, and pull from their own side.
 
 **Test.** `TestABacklogCrossesASharedLinkAFewTimes`, in the simulation, which now has a shared link.
+With the first form of the fix, the case above agreed in 21 s on a crowded machine, and 110 MB crossed.

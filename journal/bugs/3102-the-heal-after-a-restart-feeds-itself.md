@@ -16,8 +16,10 @@ claims that are on their way are that many. intake.go (ingest) keeps them off th
 A pull that takes a second is not routine (isRoutine), so it renews the heal. In the end most live claims travel by comparison, at several times the
 cost. isThrough guards against this only after a split. CONTROL=1 restarts nothing.
 
-**Not fixed yet.** Left to try: keep live claims on the trees during a heal. A draft ended nearly all the refusals, but a split's heal then received
-up to 13.7 blocks for each that it gained, and six tests failed. Two narrower rules lost the gain: only after four backlogs, or only for claims under
-5 s old.
+**Not fixed yet.** We had a peer [say which claims are live](../design/telling-live-claims-from-a-backlog.md), so that those left no gap and started no search. Nodes still refused reads, and it was not kept.
+An earlier draft ended nearly all the refusals, but a split's heal then received up to 13.7 blocks for each that it gained, and six tests failed. Two narrower rules lost the gain: only after four
+backlogs, or only for claims under 5 s old.
+
+Left to try, on idle cores: with that rule, keep a node established when its watermarks stop with no heal known, and search only for a large backlog.
 
 Its case is `test/open/long/3102-the-heal-after-a-restart-feeds-itself.py`.
