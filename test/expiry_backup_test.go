@@ -86,3 +86,24 @@ func TestABackdatedClaimStaysForEachFolderWhileAnyNodeHeardOfItsRun(t *testing.T
 	run("backup", archive)
 	awaitClaims(l, 10)
 }
+
+func TestABackdatedClaimStaysForTheFolderThatTheLabWasRestoredFrom(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	a, archive := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "archive")
+	saved := a.observeAgo(100*time.Hour, 1)
+	a.observeMany("young", 10)
+	l.MustRun(a.Client, "backup", archive)
+	l.Stop(0)
+	l.Wipe(0)
+	l.Start(0)
+	l.Await("listening", listening, 0)
+	l.MustRun(a.Client, "restore", archive, "--dir", l.NodeDir(0))
+	awaitWhole(l)
+	a.observeAgo(50*time.Hour, 1)
+	retain(l, 0, "--claims", "10")
+	awaitExpired(t, l, saved[0], 0)
+	wantClaimsFor(t, l, time.Second, 11)
+	l.MustRun(a.Client, "backup", archive)
+	awaitClaims(l, 10)
+}

@@ -139,3 +139,16 @@ func TestALogThatHasFallenShortOfARunTakesNoneOfItsRefillForUnsaved(t *testing.T
 	run.Head = 150
 	l.eventually("heard again", func() bool { return slices.Contains(short.store.Manifest().Record().BackupRuns, run) })
 }
+
+func TestARunReplacesOneThatAFastClockHadDated(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 2)
+	l.start(l.nodes...)
+	home, peer := l.nodes[0], l.nodes[1]
+	ahead, run := manifest.BackupRun{Folder: 1, At: 1 << 60, Saved: true}, manifest.BackupRun{Folder: 1, At: 5, Saved: true}
+	l.must(peer.store.Remember(func(r *manifest.Record) { r.BackupRuns = []manifest.BackupRun{ahead} }))
+	peer.stop()
+	peer.restart(false)
+	home.mesh.ServeBackup(t.Context(), run)
+	l.eventually("replaced", func() bool { return slices.Equal(peer.store.Manifest().Record().BackupRuns, []manifest.BackupRun{run}) })
+}

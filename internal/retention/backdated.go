@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -17,7 +18,11 @@ type Unsaved struct{ Head, Since uint64 }
 // unsaved expects another run into each folder within AtLeast of its last. A policy that says Now stands for one.
 func (m *Machine) unsaved(f *Facts) (all Unsaved) {
 	for _, run := range f.BackupRuns {
-		if run.At < f.Clock && !within(f.Clock, run.At, m.policy.AtLeast) {
+		lasts := m.policy.AtLeast
+		if run.At > f.Clock { // a run that is under an hour ahead stands for the later ones
+			lasts = max(lasts, time.Hour)
+		}
+		if !within(f.Clock, run.At, lasts) {
 			continue
 		}
 		one := Unsaved{run.Head, run.At}

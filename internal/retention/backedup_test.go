@@ -26,7 +26,7 @@ func TestClaimsAreUnsavedUntilEachFolderInUseHasThem(t *testing.T) {
 	n.run(time.Second)
 	ago := func(d time.Duration) uint64 { return n.facts.Clock - uint64(d.Microseconds()) }
 	atLeast := n.policy.AtLeast
-	n.facts.BackupRuns = []manifest.BackupRun{{Folder: 1, At: ago(0), Head: 30}, {Folder: 2, At: ago(atLeast / 2), Head: 20}, {Folder: 3, At: ago(atLeast), Head: 10}}
+	n.facts.BackupRuns = []manifest.BackupRun{{Folder: 4, At: ago(-1000 * time.Hour)}, {Folder: 1, At: ago(0), Head: 30}, {Folder: 2, At: ago(atLeast / 2), Head: 20}, {Folder: 3, At: ago(atLeast), Head: 10}}
 	if got, want := n.unsaved(&n.facts), (Unsaved{20, ago(atLeast / 2)}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

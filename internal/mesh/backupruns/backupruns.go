@@ -45,7 +45,6 @@ func (t *Table) Known() []manifest.BackupRun { return t.known }
 
 // Serve takes a run that reads from this node.
 func (t *Table) Serve(run manifest.BackupRun) {
-	t.known = slices.DeleteFunc(slices.Clone(t.known), t.isAhead) // this node's clock has been put right since
 	t.served, t.shared = run, false
 	t.take(run)
 	t.saver.Hurry()
@@ -57,7 +56,7 @@ func (t *Table) Kept() (saved, shared bool) { return covers(t.saver.Held, t.serv
 // Synced takes those that a peer has told, once this node holds all that the peer then did.
 func (t *Table) Synced(told []manifest.BackupRun) {
 	for _, run := range slices.Backward(told[:min(len(told), most)]) {
-		if !covers(t.known, run) && !t.isAhead(run) {
+		if !t.isAhead(run) {
 			run.Head = t.links.Store.Head()
 			t.take(run)
 		}
@@ -68,7 +67,7 @@ func (t *Table) Synced(told []manifest.BackupRun) {
 func (t *Table) isAhead(run manifest.BackupRun) bool { return bookmarks.IsAhead(run.At, t.now()) }
 
 func (t *Table) take(run manifest.BackupRun) {
-	if covers(t.known, run) {
+	if slices.ContainsFunc(t.known, func(other manifest.BackupRun) bool { return other.Covers(run) && !t.isAhead(other) }) {
 		return
 	}
 	for _, begun := range t.known {
@@ -76,7 +75,13 @@ func (t *Table) take(run manifest.BackupRun) {
 			run.Head = begun.Head
 		}
 	}
-	known := append(slices.DeleteFunc(slices.Clone(t.known), run.Covers), run)
+	replaces := func(other manifest.BackupRun) bool {
+		if t.isAhead(other) { // by clocks that have since been put right
+			other.At = 0
+		}
+		return run.Covers(other)
+	}
+	known := append(slices.DeleteFunc(slices.Clone(t.known), replaces), run)
 	slices.SortStableFunc(known, func(a, b manifest.BackupRun) int { return cmp.Compare(b.At, a.At) })
 	if t.known = known[:min(len(known), most)]; covers(t.known, run) {
 		t.announce()

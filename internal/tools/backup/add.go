@@ -114,7 +114,7 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	defer endTurn()
 	file, err := f.commit(&s, earlier)
 	if err == nil && r.asOf != "" && !r.behind { // nodes that have more would take it all for saved
-		err = r.announce(ctx, s.Lab, true)
+		err = r.folder.announce(ctx, r.node, s.Lab, r.asOf, true)
 	}
 	if err != nil {
 		return Added{}, err
@@ -158,7 +158,7 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
 	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
 	r.behind = start.Lost || status.State != client.Ready
-	if err := r.announce(ctx, s.Lab, false); err != nil {
+	if err := r.folder.announce(ctx, r.node, s.Lab, r.asOf, false); err != nil {
 		return err
 	}
 	if r.proven, err = r.proves(ctx, s, start.Bookmarks); err != nil {

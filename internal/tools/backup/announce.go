@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -22,14 +23,25 @@ func (f *Folder) name(lab string) (string, error) {
 	return fmt.Sprintf("%x-%x", dir.Ino, mark.ModTime().UnixNano()), err
 }
 
-// announce tells the lab that the last pass has fixed its claims, or that they are saved. A node of an earlier release takes no such word.
-func (r *run) announce(ctx context.Context, lab string, saved bool) error {
-	name, err := r.folder.name(lab)
+// announce tells the lab that a run has fixed its claims, or that they are saved. A node of an earlier release takes no such word.
+func (f *Folder) announce(ctx context.Context, node *client.Client, lab, asOf string, saved bool) error {
+	name, err := f.name(lab)
 	if err == nil {
-		_, err = r.node.NoteBackup(ctx, r.asOf, name, saved)
+		_, err = node.NoteBackup(ctx, asOf, name, saved)
 	}
 	if client.StatusCode(err) == http.StatusNotFound {
 		return nil
 	}
 	return err
+}
+
+// announceRestored has a lab that was restored from the folder expect a run into it, as if one had just begun. That ends no wait.
+func (f *Folder) announceRestored(ctx context.Context, node *client.Client) error {
+	start, err := node.With(client.Stale()).StartBackup(ctx)
+	if client.TypeOf(err) == client.ProblemCatchingUp || err == nil && !slices.Contains(f.marks(), labPrefix+start.Lab) {
+		return nil // the restore is whole all the same
+	} else if err != nil {
+		return err
+	}
+	return f.announce(ctx, node, start.Lab, start.AsOf, false)
 }
