@@ -17,7 +17,7 @@ type Hold struct {
 	Late    bool   `cbor:"8,keyasint,omitempty"`
 	Expired uint64 `cbor:"9,keyasint,omitempty"`
 	// Watermarks has, for some nodes, the clock up to which this one held all of their claims as the stretch began. A later claim of theirs
-	// may be a live one, and an earlier one is not. Once it is Settled, each stands in for the Latest of Restored. It is shared, and may be nil.
+	// may be a live one. Once it is Settled, each stands in for the Latest of Restored. It is shared, and may be nil.
 	Watermarks *map[string]uint64 `cbor:"180,keyasint,omitempty"`
 }
 

@@ -15,6 +15,5 @@ node follows the claims one by one.
 
 **Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), and each pull begins with word of it, however long ago it ended. Such a node passes over only claims that had expired ([4593](4593-a-node-that-was-down-for-a-restore-misses-live-pages.md)). The test is `TestANodeThatMissedARestoreKnowsWhereItsClaimsCame`.
 
-**Lost claims (4157b).** Those had not expired, so they still paged. A node now [saves its watermarks](../design/holding-reads-for-a-restore.md#which-claims-may-be-live) as it hears of a hold, and passes over what is older. The test is `TestOnlyClaimsFromBeforeASplitPassForRestoredOnceItHeals`.
-
-**What is left (4157c).** A node that was down has no watermarks, and still pages them. Left to try: save the watermarks as a node stops.
+**Still open for lost claims (4157b).** Those have not expired, so they page. We had a cut-off node pass over whatever was older than its watermarks. That ended these pages, but [hid a backdated bug](5113-a-cut-off-node-misses-a-backdated-bug.md), and was undone.
+Left to try: have a restore name the resolves that it brings.

@@ -29,9 +29,9 @@ Now the restore gives the span of the clocks that the node lacks, before each re
 
 ## Which claims may be live
 
-A span cannot tell a restored claim from one of the same date that a heal brings. But a node's watermark for another says when it last held all that the other had acknowledged. An older claim that comes now is no news, and a later one may be.
-So a hold saves the watermarks of the nodes that are away as it arrives, and for each that is back by its end, the span ends there (4271b). A node that was away itself saves them all, and its span reaches that far (4157b).
-It then misses a bug that others confirm and resolve meanwhile with only backdated claims, if those lie in the restore's span.
+A span cannot tell a restored claim from one of the same date that a heal brings. But a node's watermark for another says when it last held all that the other had acknowledged. A later claim may be news.
+So a hold saves the watermarks of the nodes that are away as it arrives, and for each that is back by its end, the span ends there (4271b).
+We also let the span of a node that was away itself reach its watermarks (4157b). It then missed a bug with only backdated claims (5113), so that was undone.
 
 ## When a hold ends
 

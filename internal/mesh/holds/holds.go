@@ -130,7 +130,7 @@ func (t *Table) find(is func(*hold) bool) *hold {
 
 // add takes a hold in place of any earlier one of its name. Those that overlap here share their stretch.
 func (t *Table) add(name, began uint64, brings manifest.Clocks, late bool) *hold {
-	h := &hold{Hold: manifest.Hold{Name: name, Began: began, Brings: brings, From: t.links.Store.Head(), Late: late, Watermarks: t.watermarks(late)}}
+	h := &hold{Hold: manifest.Hold{Name: name, Began: began, Brings: brings, From: t.links.Store.Head(), Late: late, Watermarks: t.watermarks()}}
 	for _, other := range t.holds {
 		if !other.Settled {
 			h.From, h.Watermarks = other.From, other.Watermarks

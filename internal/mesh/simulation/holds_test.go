@@ -149,12 +149,13 @@ func TestOnlyClaimsFromBeforeASplitPassForRestoredOnceItHeals(t *testing.T) {
 	w.run(30 * time.Second)
 	home.setHold("a backup", false)
 	w.within(5*time.Second, "released", func() error { return w.allHeld(false) })
-	for n, other := range map[*node]*node{home: cutOff, cutOff: home} {
-		h := (*n.status().Restored)[0]
-		if age := time.Duration(h.Began-(*h.Watermarks)[other.peer.Name]) * time.Microsecond; age < time.Minute || age > time.Minute+5*time.Second {
-			t.Errorf("rank %d takes claims for restored until %v before the restore", n.rank, age)
-		} else if n == home && len(*h.Watermarks) != 1 {
-			t.Errorf("it doubts the claims of %v", *h.Watermarks)
-		}
+	h := (*home.status().Restored)[0]
+	if age := time.Duration(h.Began-(*h.Watermarks)[cutOff.peer.Name]) * time.Microsecond; age < time.Minute || age > time.Minute+5*time.Second {
+		t.Errorf("it takes claims for restored until %v before the restore", age)
+	} else if len(*h.Watermarks) != 1 {
+		t.Errorf("it doubts the claims of %v", *h.Watermarks)
+	}
+	if late := (*cutOff.status().Restored)[0]; late.Watermarks != nil || late.Restored().Latest != 0 {
+		t.Errorf("with nothing expired, the node that was cut off knows of %+v", late)
 	}
 }
