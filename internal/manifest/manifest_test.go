@@ -187,7 +187,7 @@ func TestALaterReleasesManifest(t *testing.T) {
 
 func TestTheLargestNoteFits(t *testing.T) {
 	const most = math.MaxInt64
-	if size := len(frame(note{Flushed{Position{most, math.MaxUint32, most, most}, Extent{most, most, most}, claim.ID{1}}, most})); size > noteSize {
+	if size := len(frame(note{Flushed{Position{most, math.MaxUint32, most, most}, Extent{most, most, most}, Loss{ID: claim.ID{1}, At: most}}, most})); size > noteSize {
 		t.Errorf("it has %d bytes", size)
 	}
 }

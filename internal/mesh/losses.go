@@ -23,15 +23,15 @@ func (m *Mesh) lacks(id claim.ID) bool {
 	return !held && id.Clock() >= max(m.collector.Reach(), m.collector.Abandoned())
 }
 
-// noteStored notes the last of some claims that is safe, unless it is pending and so may yet be purged.
+// noteStored notes the last of some claims that is safe and accepted. A pending one may yet be purged.
 func (m *Mesh) noteStored(ids []claim.ID, kept []copies.Safety) {
 	for i, id := range slices.Backward(ids) {
 		if kept[i] != copies.Safe {
 			continue
 		} else if accepted, _ := m.store.Has(id); accepted {
-			m.store.Manifest().NoteStored(id)
+			m.store.Manifest().NoteStored(id, m.lossClock())
+			return
 		}
-		return
 	}
 }
 
@@ -40,8 +40,8 @@ func (m *Mesh) recallStored(assumeReady bool) {
 	noted := m.store.Manifest().Found().Outer.Flushed
 	if assumeReady {
 		m.giveUpLosses()
-	} else if noted != nil && noted.Stored != (claim.ID{}) && m.store.Manifest().Doubt() != nil {
-		m.input(func(now time.Duration) { m.machine.Losses(now).Hear([]manifest.Loss{{ID: noted.Stored}}) })
+	} else if noted != nil && noted.Stored.At != 0 && (m.store.Manifest().Doubt() != nil || m.store.Manifest().Record().Lost) {
+		m.input(func(now time.Duration) { m.machine.Losses(now).Hear([]manifest.Loss{noted.Stored}) })
 	}
 }
 
@@ -52,7 +52,9 @@ func (m *Mesh) LacksStored() bool {
 	return slices.ContainsFunc(ids, m.lacks)
 }
 
+func (m *Mesh) lossClock() uint64 { return uint64(max(1, m.Now().UnixMicro())) }
+
 func (m *Mesh) giveUpLosses() {
-	clock := uint64(max(1, m.Now().UnixMicro()))
+	clock := m.lossClock()
 	m.input(func(now time.Duration) { m.machine.Losses(now).GiveUp(clock) })
 }

@@ -18,4 +18,4 @@ We first held that no program could tell, since a [bookmark](../design/lost-or-e
 
 **Test.** `TestAnExportFailsWhileAClaimThatWasCalledStoredIsMissing`.
 
-**What is left (K6b).** If the publishing machine loses its whole folder, every byte that is left is the same whether or not it confirmed a claim. An earlier claim's loss is also missed if the last one survives.
+**What is left (K6b).** If the publishing machine loses its whole folder, every byte that is left is the same whether or not it confirmed a claim. An earlier claim's loss is also missed if the last one survives, as it does if that was a retry of an old one.

@@ -59,10 +59,10 @@ func (t *Table) Suspected() (ids []claim.ID) {
 	return ids
 }
 
-// GiveUp takes the operator's word that the lab goes on without any of those, and any other from before a clock.
+// GiveUp takes the operator's word that the lab goes on without any of those, and any other that was stored before a clock.
 func (t *Table) GiveUp(clock uint64) {
-	for _, id := range t.Suspected() {
-		clock = max(clock, id.Clock())
+	for _, loss := range slices.Concat(t.known, t.heard) {
+		clock = max(clock, loss.At)
 	}
 	t.Hear([]manifest.Loss{{GivenUp: clock}})
 	t.saver.Hurry()
