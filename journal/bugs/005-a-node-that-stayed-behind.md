@@ -45,3 +45,10 @@ The first guess was right too. In the simulation, with a step of 2 s and a grace
 
 The case now runs that. No rule on the slow node can mend it: it must mark once for each drop that it follows, and drops come faster. Only the lab could, by waiting longer than the grace, and then one sick machine would hold up expiry on all.
 So it stays open. It cannot happen while the step or the grace is longer than a marking, and both are an hour by default.
+
+## Built: a lab that waits longer each time
+
+The wait doubled, up to 64 graces, with each cut that went ahead without a node which was present. In the simulation the node that needs 60 s was then ready after three minutes.
+But with one node of four that could not mark at all, the others came to hold 30,126 claims in 20 minutes, under a policy that keeps 100. One sick machine would fill every disk, so it was not kept.
+
+Left to try: have the slow node set its old claims aside and refill, which needs no marking of them.

@@ -5,3 +5,6 @@ Found by a model that tested from outside. As 4008, with two sightings that only
 **Cause.** As in 4008.
 
 **Fix and test.** See [4008](4008-a-returning-nodes-old-relay-reopens-a-fixed-bug.md).
+
+**Still open** once the bugs that were fixed during the absence overflow their share of the total. In one history the bug was resolved and in the other it was not, and in both it then expired.
+The labs now hold the same claims, and the returning witnesses must leave it closed in the first and open it in the second. Any other choice of resolves to keep only moves that to other bugs.
