@@ -17,10 +17,10 @@ have expired.
 
 **Test.** `TestAVoidKeepsItsClaimsWithKeysUnlessTheyAreAFlood`.
 
-## With room to spare
+## A fix that failed
 
-A flood went even from a store that held a tenth of its total. It now stays while there is no far horizon and the old claims fill at most a quarter of the total. It does not count towards the total, so it pushes out no confirmed finding.
-A store can therefore reach a quarter more than it otherwise would, once. Test: `TestAVoidedFloodStaysUntilOtherClaimsNeedItsRoom`.
+A flood goes even from a store that holds a tenth of its total. So we kept it, outside the total, while there was no far horizon and the old claims filled at most a quarter.
+But each node judged that by its own old claims, and [one that had been down brought the flood back](5134-a-node-that-was-down-brings-an-expired-flood-back.md). It was undone. Left to try: have the cut carry that choice.
 
-**Still open** in a lab that has reached its total, which must forget either the flood or as many witnesses. Once a voided line has gone, a lab that had it and one that had another hold the same claims,
-and the line is a repeat in the first and new in the second. The case now has a total that the flood fills by over a quarter.
+That would not help a lab which has reached its total, and must forget either the flood or as many witnesses. Once a voided line has gone, a lab that had it and one that had another hold the same claims,
+and the line is a repeat in the first and new in the second.

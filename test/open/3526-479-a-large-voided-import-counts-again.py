@@ -1,6 +1,6 @@
 """An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired.
 
-Steps: publish 10,001 claims with keys, void them, and let them expire under a total that they fill by over a quarter. Publish one of them again.
+Steps: publish 10,001 claims with keys, void them, and let them expire under a total. Publish one of them again.
 Right: it stays withdrawn, as it does after a void of 10,000.
 Promise: "So importing a file again brings nothing back" (docs/reference/counting.md). docs/expiry.md admits this case.
 Cause: voided.add in internal/retention/marking/voided.go keeps none of a void that covers more than mostVoided.
@@ -34,7 +34,7 @@ async def main(scratch: Path) -> str:
         await asyncio.sleep(1.5)
         await noise(node, 10)
         await asyncio.sleep(3)  # so that one cut judges them all
-        await short_policy(lab, "--total", "15000")
+        await short_policy(lab, "--total", "100000")
         await until(lambda: passed([node], moment), 40, "harness: the drop")
         await say(node, **lines[7])
         count = (await counts(node, "bug 7")).get("exploitable", 0)

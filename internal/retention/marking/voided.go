@@ -2,7 +2,6 @@ package marking
 
 import (
 	"context"
-	"math"
 
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/identity"
@@ -13,14 +12,7 @@ import (
 // none: any that stayed would keep all the others of its finding. Only tests change it.
 var mostOfAVoid = 10_000
 
-func (f *Far) mostOfNoFlood() int { return max(mostOfAVoid, f.Voided) }
-
-func (f *Far) mostVoided() int {
-	if f.Floods {
-		return math.MaxInt
-	}
-	return f.mostOfNoFlood()
-}
+func (f *Far) mostVoided() int { return max(mostOfAVoid, f.Voided) }
 
 // voided sorts old claims with a key by the voids that cover them. Only such a claim can tell a node that a new one repeats what was voided.
 type voided struct {
@@ -61,9 +53,6 @@ func (v voided) add(seq uint64, enrolment uint32, at uint64) {
 // keepVoided keeps what the voids keep, once all the old claims with a key have been added.
 func (m *Marking) keepVoided(ctx context.Context, claims Claims, v voided) error {
 	for _, c := range v.byVoid {
-		for i := 0; i < len(c.kept) && c.claims > m.far.mostOfNoFlood(); i++ {
-			m.Flooded.Add(c.kept[i])
-		}
 		if err := m.keepAll(claims, c.kept); err != nil {
 			return err
 		}
