@@ -16,4 +16,6 @@ To tell it no watermarks at all, as 0.3.0 is told none, was not built: no `found
 
 **Cost.** Two rebooted machines that reach each other only through blank nodes of de97a1f wait for `found --again`.
 
-**What is left.** By reading, if the machine on the old image runs de97a1f itself, it admits itself by that release's rule, and the others then trust it.
+**What is left.** If the machine on the old image runs de97a1f itself, it admits itself by that release's rule, and the others then trust it.
+
+Its case is `test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py`.
