@@ -20,3 +20,5 @@ Any drop now retires the dictionaries that a node then has, [after a wait](../de
 Tests: `TestSharedTextLeavesTheDictionariesOnceItHasExpired` and `TestDictionariesRetireOneWaitAfterTheFirstDrop`.
 
 **What is left.** The text stays for that wait, and in the dictionaries of backup folders.
+
+Its case is `test/open/1522b-a-backup-folder-keeps-expired-text.py`.
