@@ -11,7 +11,7 @@ We gave the simulation a link that connections share evenly. It showed worse tha
 
 A pull already measures whether it is starved. If it is, and its peer is of the other side, the node drops it and pulls from its own side, whose nodes serve what they have so far.
 Its side is the nodes that it covered as the pull began, so no zone need be set. The last by rank waits 2 s and the first nearly 6, so nodes leave one by one, and stop leaving once the rest are fed.
-The first keeps its pull, and changes it only for a peer of its own side. The wait for a list of ids now counts as starvation too, since on a crowded link a pull may never get as far as a block.
+The first goes on, and tries another peer across only while over 4,096 claims are left ([5130](../bugs/5130-a-stand-shuns-quick-peers.md)). The wait for a list of ids now counts as starvation too, since on a crowded link a pull may never get as far as a block.
 
 Nobody is told, and nothing is agreed. So the first may be dead, or unable to cross. A node therefore tries again after 8 s in which its side has brought nothing, or after a minute, with twice the patience.
 
@@ -46,7 +46,7 @@ Simulated, one run each, with the first form of the rule. A crossing is the link
 ## Cost
 
 No message has changed, and nothing on the live path. Nodes of earlier releases still cross, each for itself.
-A node whose peer is slow for another reason stands back too, and loses up to 8 s if no other of its side is pulling.
+A node whose peer is slow for another reason stands back too, and loses up to 8 s if no other of its side is pulling. If the first has a slow peer, its side waits until it has changed.
 The link is still full in the first seconds. In the runs of 120 and 60 nodes, two and one stopped being ready for a time.
 
 Topic: Repair and readiness

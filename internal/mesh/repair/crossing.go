@@ -9,7 +9,7 @@ import (
 
 // The two sides of a split may share one link, across which every node would fetch the same backlog. So nodes whose pulls
 // are starved stand back one by one, the last rank first, until the rest are not. They then pull from their own side, which
-// serves what it has so far. The first of a side keeps the pull that it has, and changes it for no other across.
+// serves what it has so far. The first of a side goes on pulling across.
 
 // A node stands back until its side has brought nothing for sideSilence, and for longestStand at most. It may be the
 // only one that can reach the other side.
@@ -85,7 +85,11 @@ func (r *Repair) keepStanding() {
 	}
 }
 
-// leavesToOthers reports whether a peer is not to be pulled from, because this node stands back.
+// leavesToOthers reports whether a peer is not to be pulled from, because this node stands back. The first of a side
+// may look while enough is left to be worth a change of peer, for the slow link may be that peer's alone.
 func (r *Repair) leavesToOthers(peer *identity.Node) bool {
+	if kept := r.stand.keeps; kept != nil && kept.asked-kept.found > mendClaims {
+		return false
+	}
 	return r.standsBack() && !r.wasBeside(peer, r.stand.sideAt)
 }

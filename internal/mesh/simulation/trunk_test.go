@@ -122,3 +122,15 @@ func TestTheOnlyNodeThatCanCrossDoesNotStandBackForGood(t *testing.T) {
 		w.within(limit, "agreed", agreed)
 	}
 }
+
+// The slow link is one peer's own, and that peer is the first to come back. It would take over 80 s.
+func TestASideThatStandsBackFindsAQuickPeer(t *testing.T) {
+	t.Parallel()
+	w := sitesLacking(t, setup{nodes: 5, rate: 10}, 1, 30_000)
+	trunks, slow := w.sites(2), w.all[4]
+	each(w.all[:4], func(n *node) { n.trunk = trunks[1] })
+	w.split(func(from, to int) bool { return from%2 != to%2 && max(from, to) != slow.rank })
+	w.within(time.Minute, "pulling", w.all[1].has(1000))
+	w.heal()
+	w.converge(30 * time.Second)
+}
