@@ -1,0 +1,34 @@
+# A review of the tests that changed after 48e8207f
+
+Fixes replaced tests that asserted old rules. A model that wrote none of them read each change, up to fa93826f.
+It asked whether the new test is as strict, and whether a limit, timing, workload, seed or excuse was loosened beyond what the manual requires.
+It ran none of them, and passed over files that only gained lines. It found no fault test whose limit, timing, workload or seed had changed.
+
+## Objections
+
+| Change | Objection |
+| --- | --- |
+| 0c68c145: both checkers allow a 410 for a `default_at` from before a refill | The manual has this 410, so the checkers needed a rule, but theirs is too wide. It excuses the retry of a request that has had a 201, which is owed the same id. The later claim need only have been sent, even if it was refused. `test/outsider` looks in the whole family, and has no test of its rule. The release de97a1f promised the same id however late a retry came, so the refusal remains a known issue ([K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)). |
+| 273f2982: dictionaries retire after any drop | `TestWithheldTextLeavesTheDictionariesOnceItHasExpired` asserts the same, but now passes by that rule too. So it no longer shows that withheld text goes with no wait. |
+| 697336bd: `test/counts` allows a joined list's cursor a 422 once a group has parted | The manual does not name that cause. Any parted group will do, even one that the query cannot select. |
+
+## As strict as before
+
+| Change | Why |
+| --- | --- |
+| `test/counts`: `next` bounds only the joined count by `want` | It is the manual's rule. |
+| `test/counts` against the script that it came from | Their syntax trees were compared. No check was dropped, and the model only learns version 7. The order of a list by agent is now checked, and a restart excuses only cursors from before it. CI runs six histories on one seed. The scripts for drops, refills, the pager and large findings were not taken. |
+| `test/outsider` learns `after_resolve` | It needs wrong clocks, no `at`, and the fraction of a second of a resolve that was sent. It could also ask for a `run` or `built_at`, as the manual does. |
+| `claim`: the unknown version is 8, and the vectors gain version 7 | Every refusal stays, and four are added. |
+| `withDatingNode` tells the store of level 4 | It now counts by the rules that it was meant to test. |
+| `TestAReplayedEventHasTheVersionThatItsFindingHadThen` | It is still exact. The manual does not say how many steps a fallen conclusion adds. |
+| 4730's case dates another agent's sighting before the file | It asserts the same counts, and a resolve that was dated at the second import would still fail it. A sighting after the first import rightly stays open. |
+| 3526's open case has a total of 15,000 | It shows what is left. `TestAVoidedFloodStaysUntilOtherClaimsNeedItsRoom` has the part that was fixed. |
+| `losePlace` refills the node | The assertions are the same, and a rebuild has tests of its own. |
+| `TestNoOtherRecordMakesUpForALostOne` | Its lists are in order of arrival. The verdicts stay, and two rows are added. |
+| `TestARestoreOfAFolderEndsTheHoldsFromBeforeAnyNumberOfRuns` | It also asks that a folder which lacks a snapshot ends nothing. |
+| `TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder` | The old assertion is made of a copy that has really forgotten. The folder itself must then finish the restore. |
+| `POST /v1/backup/runs` is open to readers | So are a backup's other routes. |
+| A starved backlog's line in `rules.jsonl`, the simulation's shared link, the wire's examples, the largest note, an earlier release's watch position and `outdateIndex` | They follow the code, and assert the same. |
+
+Topic: Reviews and whole-lab checks
