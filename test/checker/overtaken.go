@@ -15,9 +15,12 @@ func (v view) overtakenAfterRefill(c *claim) bool {
 	if !c.movable || c.unfounded || !strings.Contains(v.Note, `"field":"default_at"`) || !v.refilledSince(c.at) {
 		return false
 	}
+	if slices.ContainsFunc(c.acks, func(a ack) bool { return a.end <= v.Start && (a.stored() || !v.lostDisk(v.Node, a.start, v.End)) }) {
+		return false // the node has that attempt
+	}
 	return slices.ContainsFunc(c.finding.claims, func(later *claim) bool {
 		opposite := c.states() && later.request.Kind == httpapi.Retract || later.states() && c.request.Kind == httpapi.Retract
-		return opposite && later.agent == c.agent && later.clock >= c.at && later.sent <= v.End
+		return opposite && later.agent == c.agent && later.clock >= c.at && later.sent <= v.End && (len(later.acks) > 0 || later.unknown)
 	})
 }
 

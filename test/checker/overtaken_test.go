@@ -11,6 +11,9 @@ import (
 func TestA410WithNoHorizonNeedsARefillAndALaterClaim(t *testing.T) {
 	for name, doctor := range map[string]func(events){
 		"":                         func(events) {},
+		"a 201 before the wipe":    func(h events) { h.acknowledgeRetry(25, 201, "stored") },
+		"a 202 after the wipe":     func(h events) { h.acknowledgeRetry(35, 202, "local") },
+		"a refused retraction":     func(h events) { h["retraction"].Code = 422 },
 		"no wipe":                  func(h events) { delete(h, "wipe") },
 		"another node's wipe":      func(h events) { h.wipe("n1", 30) },
 		"a refill that had ended":  func(h events) { h.wipe("n0", 10) },
@@ -36,4 +39,12 @@ func TestA410WithNoHorizonNeedsARefillAndALaterClaim(t *testing.T) {
 			t.Errorf("%q: %v", name, report.Examples)
 		}
 	}
+}
+
+// acknowledgeRetry adds an earlier attempt of that request.
+func (h events) acknowledgeRetry(at history.Time, code int, status string) {
+	e, shown := *h["retry"], h["ann"].Claims[0]
+	shown.ID, shown.At, shown.Status = id(20), e.Request.At, status
+	e.Start, e.End, e.Code, e.Note, e.Claims = at, at+1, code, "", []httpapi.Claim{shown}
+	h["attempt"] = &e
 }

@@ -77,10 +77,20 @@ class Calls:
         rebooted = any(e["node"] in x["nodes"] and at / 1e6 < x["t"] < e["t1"] for x in self.events["reboot"])
         served = (r for r in self.events["read"] if r["node"] == e["node"] and r["code"] == 200)
         ready = max((r["t0"] for r in served if r["t1"] < at / 1e6), default=0)
-        return (rebooted or self.history.lost_disk(e["node"], ready, e["t1"])) and any(
-            c.origin == e["agent"] and c.kind in opposite and c.own_time >= at
-            for c in self.history.families[e["families"][0]]
-            if self.history.sent[c.id] < e["t1"]
+        own = [c for c in self.history.families[e["families"][0]] if c.origin == e["agent"]]
+        attempts = [c for c in own if c.request.get("default_at") == q["default_at"]]
+        held = any(
+            a.result["status"] == "stored" or not self.history.lost_disk(e["node"], a.call["t0"], e["t1"])
+            for c in attempts
+            for a in self.acks[c]
+            if a.call["t1"] <= e["t0"]
+        )
+        if held or not (rebooted or self.history.lost_disk(e["node"], ready, e["t1"])):
+            return False
+        return any(
+            c.kind in opposite and c.own_time >= at and self.history.sent[c.id] < e["t1"]
+            for c in own
+            if c.finding in {attempt.finding for attempt in attempts}
         )
 
     def count(self, c: Claim, count: int, when: float) -> None:
