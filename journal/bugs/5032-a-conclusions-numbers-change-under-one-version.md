@@ -9,3 +9,4 @@ Found by a model that tested from outside. A conclusion lost one of two branches
 **Test.** `TestAConclusionThatLosesABranchHasANewVersion` and `TestAConclusionWhoseRootBecomesACopyHasANewVersion`.
 
 **What is left.** A conclusion that loses a second branch, and stands on a third, keeps its version. To count every fallen ancestor would need a walk beneath the fallen ones for each version.
+That is 5032b, whose case is `test/open/5032b-a-second-lost-branch-keeps-a-conclusions-version.py`.
