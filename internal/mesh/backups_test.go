@@ -152,3 +152,15 @@ func TestARunReplacesOneThatAFastClockHadDated(t *testing.T) {
 	home.mesh.ServeBackup(t.Context(), run)
 	l.eventually("replaced", func() bool { return slices.Equal(peer.store.Manifest().Record().BackupRuns, []manifest.BackupRun{run}) })
 }
+
+func TestARunThatIsNotSavedEndsNoWait(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, 1)
+	l.start(l.nodes...)
+	home := l.nodes[0]
+	for at := range uint64(3) {
+		home.mesh.ServeBackup(t.Context(), manifest.BackupRun{Folder: 1, At: 5 + at})
+	}
+	want := []manifest.BackupRun{{Folder: 1, At: 7}, {Folder: 1, At: 5}}
+	l.eventually("saved", func() bool { return slices.Equal(home.store.Manifest().Record().BackupRuns, want) })
+}

@@ -70,7 +70,11 @@ func (t *Table) take(run manifest.BackupRun) {
 	if slices.ContainsFunc(t.known, func(other manifest.BackupRun) bool { return other.Covers(run) && !t.isAhead(other) }) {
 		return
 	}
+	var oldest manifest.BackupRun
 	for _, begun := range t.known {
+		if begun.Folder == run.Folder {
+			oldest = begun
+		}
 		if begun.Folder == run.Folder && begun.At == run.At {
 			run.Head = begun.Head
 		}
@@ -79,7 +83,7 @@ func (t *Table) take(run manifest.BackupRun) {
 		if t.isAhead(other) { // by clocks that have since been put right
 			other.At = 0
 		}
-		return run.Covers(other)
+		return run.Covers(other) && (run.Saved || other != oldest) // only a saved run ends any of a folder's wait
 	}
 	known := append(slices.DeleteFunc(slices.Clone(t.known), replaces), run)
 	slices.SortStableFunc(known, func(a, b manifest.BackupRun) int { return cmp.Compare(b.At, a.At) })
