@@ -21,3 +21,5 @@ On a store of that test with 171,000 claims, a warm marking took 1.1 to 1.3 s of
 At 600,000 claims a cut then outlasted the test's minute, and it failed once more. So the simulations and the race detector now wait for it. The test itself is unchanged.
 
 **Still open.** It failed in the same way at d068c2e, at a load of over 200, where one marking took 31 s. `pause.Paced` rests four times as long as its work ran by the clock, which includes the wait for a core. Pacing by processor time is untried.
+
+Its case is `test/open/long/1771-a-cut-stalls-on-busy-cores.py`. Beside 150 busy loops on one core, a cut of 300,000 claims took 45 s, and one of 600,000 over a minute, in one run each.
