@@ -58,6 +58,11 @@ func sharedTextExpires(t *testing.T, withheld bool) {
 	awaitClaims(l, 980)
 	eventually(t, "the secret in none", func() bool { return !leaks(0) && !leaks(1) })
 	for node := range l.Nodes {
+		// The wait after any drop is seconds in so small a store. Only a retirement with no wait changes the edition, which begins this file.
+		eventually(t, "a retirement with no wait, only for a withheld claim", func() bool {
+			stored, _ := os.ReadFile(filepath.Join(l.DataDir(node), "log", "retired"))
+			return bytes.HasPrefix(stored, []byte{1}) == withheld
+		})
 		l.Stop(node)
 		l.Verify(node)
 	}
