@@ -7,7 +7,7 @@ Without the bound on minimising, one target made 12 tries in its ten minutes. Th
 `FuzzABlockIsRefusedOrReadAsZstd` holds the assembly decoder against the library's.
 
 It found [4420](../bugs/4420-a-crash-with-an-empty-name.md), after which that target ran again, and [4421](../bugs/4421-a-padded-report-could-not-be-passed-on.md).
-`FuzzFrame` has not run again since. The four targets of backups and exports ran apart, for eight or nine minutes each, and found nothing. The decoders of the node's own files were not run.
+The rows of c813577b ran later, with no bound on minimising. The four targets of backups and exports ran apart, for eight or nine minutes each, and found nothing. The decoders of the node's own files were not run.
 
 | Package | Target | Commit | Tries | Result |
 | --- | --- | --- | --- | --- |
@@ -34,6 +34,10 @@ It found [4420](../bugs/4420-a-crash-with-an-empty-name.md), after which that ta
 | internal/proof | `FuzzDecode` | 5903262e | 1,674,241 | nothing |
 | internal/tools/importer | `FuzzOpen` | 5903262e | 1,742,377 | nothing |
 | internal/cluster | `FuzzMembers` | 5903262e | 67,696 | the target's own fault, after 31 s: it wanted an address of a node that has none |
+| internal/cluster | `FuzzMembers` | c813577b | 203,303 | nothing |
+| internal/mesh/wire | `FuzzFrame` | c813577b | 624,608 | nothing |
+| claim | `FuzzDecodeEqualsTheLibrary` | c813577b | 3,321,418 | nothing |
+| internal/store | `FuzzPositions` | c813577b | 371,043 | nothing |
 | internal/reconcile | `FuzzAnswer` | 5903262e | 3,860,040 | nothing |
 | internal/reconcile | `FuzzReceive` | 5903262e | 583,289 | nothing |
 | internal/node | `FuzzSettings` | 5903262e | 1,240,170 | nothing |

@@ -180,11 +180,17 @@ These come from testers who read the code at de97a1f, and had no time to try the
 
 These come from those who tested the fixes:
 
+- A refilled node may stop owing claims too early, if its keeper drains to others and is then wiped: `lacksLog` accepts an empty disk's watermark. Two models read it so.
+- A file that de97a1f first imported, with a retraction in the middle, changed counts at its next import in 4 of 50 random files.
+- A finished rehearsal removes the mark that keeps a killed restore's snapshots from a forget.
+- A node that was away as a restore began, and returns wiped during it, may have resolved bugs paged.
+- One follower got 410 after a long split, and one pager skipped after a kill and an upgrade. Neither was traced.
+- After damage to its pool, a node briefly gives 404 at full `connected` for its own pending claims.
+- `diff` ignores pending claims, yet the manual uses it to decide when a survivor's disk may go.
+- `echomem explain CLAIM` does not say that a fallen or copied conclusion does not stand.
 - After a power cut in a split, `/v1/standing` once listed 8 findings that had not stood on that node.
-- A lab of one that crashed every few seconds while it was backed up expired nothing. So did the lone `--assume-ready` survivor of a lab of two.
 - A disk that backdated claims have filled gives 507 until the next backup.
-- A restore without `--dir`, through a node that is catching up, may place no hold. A rerun on a held lab skips the check for old releases.
+- A restore that is run again on a held lab skips the check for old releases.
 - `keepIfClosed` depends on young claims, so nodes that mark at different moments may keep different resolves.
-- A finding with over about 130,000 observations with runs overflows the cache by which roots are judged.
 - `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
 - `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. 3f450bef then took random names out of an order, and 300 runs have since given one trace.
