@@ -113,7 +113,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
 | Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | None |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
-| Test | K47b | `TestProceduresUnderLoad -long`, which CI does not run, fails on 410s that a refilled node now gives to older requests. `test/outsider` saw one too. Neither is traced. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
 | Test | K44 | `TestReadersLetAllElseRunAfterASlice` (1 in 400) got a sleep, `TestABackupCostsWhatIsNewAndChangesNoFile` now leaves out dictionaries, and `TestMemoryForEachOrphan` skips under the race detector. | None |
 | Loose check | K45 | `copiesStay` still excuses the loss, with one disk, of a pending claim that had two copies and is older than the horizon. That rule went with 913's fix, so this checker would not see that loss return. The second checker would. | None |
@@ -161,7 +160,6 @@ None of these has been shown on real processes. These come from the journal:
 | [864](../bugs/864-batch-item-followed-a-refused-one.md), [730](../bugs/730-late-retry-during-a-refill.md) | A retry may make a second claim after a restart forgets a refused clock, or on a machine that resumes from an old image. |
 | [1001](../bugs/1001-delay-taken-for-a-wrong-clock.md) | No test reaches two wrong clocks in a row on one path. |
 | [914](../bugs/914-password-after-a-masked-word.md) to 919 | Their reports were lost, so the fixes were made from the titles and may be of other faults. 914 is a published password. |
-| K75 | `upgrade finalize` can miss a node that has just gone back, which then stops. |
 | K76 | MCP's bound of 10,000 tokens was never held against a real tokenizer, and a host may give its model each answer twice. |
 
 These come from testers who read the code at de97a1f, and had no time to try them:
@@ -182,6 +180,9 @@ These come from those who tested the fixes:
 
 - A refilled node may stop owing claims too early, if its keeper drains to others and is then wiped: `lacksLog` accepts an empty disk's watermark. Two models read it so.
 - A file that de97a1f first imported, with a retraction in the middle, changed counts at its next import in 4 of 50 random files.
+- Backdated claims that are published before or during a restore may expire before a backup. A restore that ends while its node catches up announces no run.
+- A record that an I/O error refused after its file's rename may take effect at the next start.
+- One flipped bit in `settings.toml` left a node running, and it was never seen ready.
 - A finished rehearsal removes the mark that keeps a killed restore's snapshots from a forget.
 - A node that was away as a restore began, and returns wiped during it, may have resolved bugs paged.
 - One follower got 410 after a long split, and one pager skipped after a kill and an upgrade. Neither was traced.

@@ -56,7 +56,8 @@ async def deliver(node, claims, end, records, p, base):
             code, r = await node.call(url("/v1/findings", {**cur.q, "after": cur.next}))
             if code != 200:
                 parted = cur.q.get("joined") and any(
-                    not set(group) <= set(m.group[f]) for f, group in models[cur.step].group.items()
+                    m.worded(f, cur.q) and not set(group) <= set(m.group[f])
+                    for f, group in models[cur.step].group.items()
                 )
                 differ("paging: refusal", (code, parted or cur.process is not node.process), (422, True), r)
                 stats["cursors refused"] += 1
