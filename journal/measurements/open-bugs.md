@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 104 open bugs, worst kind first, and 90 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 91 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -11,15 +11,14 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [145](../bugs/145-split-lost-both-witnesses.md) | In an uneven split that outlasts `--at-least` and the grace, the majority drops its lone witness, so a confirmed exploit is never counted. | [145](../../test/open/145-an-uneven-split-drops-a-witness.py) |
 | Loss | [1022](../bugs/1022-without-zones-a-lost-site-takes-its-201s.md) | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
 | Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of a 201 there, and the claim goes with that zone. | [1470](../../test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py) |
-| Loss | [K6](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two disks of three are wiped, an export to a pipe or a new name succeeds without the claims that only they held. | [K6](../../test/open/K6-an-export-succeeds-without-lost-claims.py) |
-| Loss | [K7](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if its node is away at the cut, and the backup's node has restarted. | [K7](../../test/open/K7-a-backdated-claim-of-an-absent-node-misses-every-backup.py) |
-| Loss | [4712](../bugs/4712-another-folder-ends-the-wait-for-a-backup.md) | With no fault, a backup into a second folder, or a restore that brings nothing, lets backdated claims expire before the archive has them. | [4712](../../test/open/4712-a-second-folder-or-a-restore-ends-the-wait-for-a-backup.py) |
-| Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | None |
-| Loss | [862b](../bugs/862-old-pending-claim-of-a-node-that-is-down.md) | A pending claim that is already before the horizon when its node goes away has one live copy. | None |
+| Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | [4210b](../../test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py) |
+| Loss | [K6b](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two machines of three lose their stores and their manifests, an export to a new name succeeds without a claim that only they held. | [K6b](../../test/open/K6b-an-export-succeeds-after-two-machines-are-lost.py) |
+| Loss | [K7b](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if every node's disk is replaced meanwhile. | [K7b](../../test/open/K7b-a-backdated-claim-is-missed-once-every-disk-is-replaced.py) |
+| Loss | [5001](../bugs/5001-a-keyed-observation-gets-201-and-is-not-stored.md) | A new observation whose `key` is that of a retracted claim gets 201 `stored`, and is not stored. The reply is the old claim. | [5001](../../test/open/5001-a-keyed-observation-gets-201-and-is-not-stored.py) |
+| Loss | [5172](../bugs/5172-the-remedy-for-a-lone-key-destroys-enrolments.md) | A lab of one that follows the remedy in the error for a damaged node.key loses every old finding's count, if this release has never started there. | [5172](../../test/open/5172-the-remedy-for-a-lone-key-destroys-enrolments.py) |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
-| Hole | [1522](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a dictionary after they have expired. | [1522](../../test/open/1522-shared-text-outlasts-its-claims.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
-| Hole | [4221b](../bugs/4221-an-agents-key-makes-up-for-a-lost-withholding.md) | Two earlier records that a node never had can hide that it has lost a withholding. | None |
+| Hole | [1522b](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared goes into a backup folder's dictionary, though they expired before its first run. | [1522b](../../test/open/1522b-a-backup-folder-keeps-expired-text.py) |
 | Wrong answer | [3005](../bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md) | A crash in or beneath a C++ lambda that a library calls becomes another finding when a line is added above it. | [3005](../../test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
@@ -31,7 +30,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [449](../bugs/449-gcc-and-clang-split-a-crash.md), [772](../bugs/772-static-functions-in-capital-namespaces-join.md) | Two bugs are one finding, which invents a witness, for `Reader::get` and `Writer::get`, or `tga::open` and `pcx::open`, in one file with the same callers. 0.3.0 kept the second pair apart, and the first with clang's logs. | [449](../../test/open/449-methods-of-one-name-are-one-bug.py) |
 | Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A machine that resumes with its clocks unmoved gives 404 at full `connected` for a claim that was stored in its pause. | [309](../../test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py) |
 | Wrong answer | [K12](../bugs/K12-a-copy-of-an-expired-report-counts.md) | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
-| Wrong answer | [215](../bugs/215-what-escapes-a-revocation.md), [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void misses a claim that is published during its span, after it was signed, and dated before that span. A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [215](../../test/open/215-a-void-misses-what-is-backdated-after-it.py), [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | [1200](../../test/open/1200-excerpts-of-one-process-count-twice.py) |
 | Wrong answer | K13 | A lab that has not run `upgrade finalize` keeps the wrong counts of the release that made it. | [K13](../../test/open/K13-a-lab-that-is-not-finalized-keeps-old-counts.py) |
 | Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | [755](../../test/open/755-a-replaced-module-splits-one-crash.py) |
@@ -42,65 +40,54 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | [1400](../../test/open/1400-an-old-import-undoes-a-retraction-that-its-node-lacks.py) |
 | Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | [234](../../test/open/234-a-word-runs-into-ubsans-line.py) |
 | Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
-| Wrong answer | [4632](../bugs/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.md) | A Go panic in code newer than the fix stays resolved if its import does not see the resolve: it came first, or its node was cut off. | [4632](../../test/open/4632-a-go-regression-stays-closed-if-its-import-misses-the-resolve.py) |
-| Wrong answer | [3265b](../bugs/3265-1002-a-resolve-from-a-fast-clock-hides-a-regression.md) | A resolve from a fast clock hides a later crash that gives `built_at`. | [3265b](../../test/open/3265b-a-resolve-from-a-fast-clock-hides-a-new-build.py) |
-| Wrong answer | [4598](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | As 4219, in a mixed lab: one blank node of de97a1f lets a machine on an old image end the wait for a restore, on the upgraded nodes too. | [4598](../../test/open/long/4598-one-old-blank-node-lets-an-old-image-end-the-wait.py) |
-| Wrong answer | [4656](../bugs/4656-a-second-upgrade-brings-dropped-claims-back.md) | Upgrading, going back and upgrading again brings dropped claims back on every node, if one store once had damage (3309b again). | [4656](../../test/open/4656-a-second-upgrade-brings-dropped-claims-back.py) |
 | Wrong answer | [3352c](../bugs/3352-built-at-hides-a-fix-that-did-not-work.md) | A resolve with no `--at` hides a crash whose `--built-at` is the fix's. | [3352c](../../test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py) |
-| Wrong answer | [3555b](../bugs/3555-importing-again-brings-back-a-retracted-resolve.md) | A file with no plain observation, whose date is over 5 s ahead, is new at each import, and can bring back a retracted resolve. | [3555b](../../test/open/3555b-a-file-that-is-dated-ahead-brings-back-a-resolve.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
-| Wrong answer | [651](../bugs/651-verify-doubts-a-collected-store-of-the-release.md) | `verify` calls a collected store of 0.2.0 sound, though it has lost whole records from its end. | [651](../../test/open/651-verify-passes-a-short-store-that-0.2.0-collected.py) |
 | Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
 | Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | [4158b](../../test/open/4158b-a-node-of-the-last-release-returns-after-a-restore.py) |
-| Wrong answer | [4217b](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | In a lab of two releases in which most nodes have rebooted, `connected` can count a rolled-back node. | None |
 | Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | [4245b](../../test/open/4245b-an-old-commands-copy-of-a-renamed-panic-counts.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
-| Wrong answer | [4675b](../bugs/4675-one-new-line-makes-a-file-new.md) | A file has a refused line and then a resolve. Importing it again closes a regression. | [4675b](../../test/open/4675b-a-refused-line-makes-a-resolve-new.py) |
-| Wrong answer | [4752](../bugs/4752-an-expired-line-makes-a-files-resolve-new.md) | Under a policy, a second import of an unchanged file closes a regression, once the file's lone observation has expired. | [4752](../../test/open/4752-an-expired-line-makes-a-files-resolve-new.py) |
-| Wrong answer | [4750](../bugs/4750-an-older-copy-of-the-folder-ends-a-restores-hold.md) | 4710 remains: a restore from an older copy of the folder ends a killed restore's hold. A fixed bug is open, with exit 0 and no warning. | [4750](../../test/open/4750-an-older-copy-of-the-folder-ends-a-restores-hold.py) |
-| Page | [3564](../bugs/3564-follower-stops-when-its-last-claim-expires.md) | If the claims at a follower's place expire and the index is then rebuilt, it stops. | [3564](../../test/open/3564-a-follower-stops-after-a-drop-and-a-rebuild.py) |
+| Wrong answer | [5097](../bugs/5097-a-fast-resolve-hides-a-conclusion.md) | A resolve from a fast clock still hides a conclusion from a new crash. | [5097](../../test/open/5097-a-fast-resolve-hides-a-conclusion.py) |
+| Wrong answer | [5151](../bugs/5151-a-batchs-moved-resolve-hides-its-later-regression.md) | After a resolve from a fast clock, a batch's or file's own resolve hides the regression that follows it there. | [5151](../../test/open/5151-a-batchs-moved-resolve-hides-its-later-regression.py) |
+| Wrong answer | [5092b](../bugs/5092-a-slow-clock-reopens-a-bug-for-old-code.md) | In a lab of two hosts, a crash of code from before the fix reopens the bug on the one whose clock is 20 s slow. | [5092b](../../test/open/5092b-the-slow-host-of-two-reopens-a-bug-for-old-code.py) |
+| Wrong answer | [5150](../bugs/5150-a-date-just-before-an-ongoing-void-escapes-it.md) | A claim that is dated just before an ongoing void, and published within it, is neither refused nor voided. | [5150](../../test/open/5150-a-date-just-before-an-ongoing-void-escapes-it.py) |
+| Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
+| Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
+| Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
-| Page | [3762](../bugs/3762-pagers-place-expires.md) | If the claims at a pager's place expire and the index is then rebuilt, it warns and goes on from the head. | [3762](../../test/open/3762-a-pager-skips-after-a-drop-and-a-rebuild.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
 | Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
 | Page | [409](../bugs/409-open-pager-pages-with-no-rise.md) | A pager pages an open bug a second time, after a resolve that closed nothing and one more sighting. | [409](../../test/open/409-a-resolve-that-closed-nothing-pages-again.py) |
 | Page | [4692](../bugs/4692-a-moved-joined-pager-pages-an-open-bug-again.md) | A joined pager that is moved pages a bug again though it never fell, if a long-resolved finding was linked to it and one more agent saw it. | [4692](../../test/open/4692-a-moved-joined-pager-pages-an-open-bug-again.py) |
-| Page | [4271b](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses a bug that a heal brings during a restore, if it is resolved and dated within the restore's span. | None |
+| Page | [4694](../bugs/4694-an-upgrade-makes-a-pager-skip.md) | Under a policy, the upgrade from de97a1f makes a stopped pager skip a rise and a fall whose claims are all held. | [4694](../../test/open/4694-an-upgrade-makes-a-pager-skip.py) |
+| Page | [5032b](../bugs/5032-a-conclusions-numbers-change-under-one-version.md) | A conclusion that has lost one of three branches loses another, and keeps its version, so a moved pager pages a closed bug again. | [5032b](../../test/open/5032b-a-second-lost-branch-keeps-a-conclusions-version.py) |
+| Page | [4271c](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses a bug that a heal brings during a restore, if its node has restarted during the split. | [4271c](../../test/open/long/4271c-a-restarted-node-takes-a-heal-for-a-restore.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
-| Hang or refusal | [3100](../bugs/3100-a-heal-between-two-sites-starts-its-pulls-over.md) | Two sites that share one link take over a minute to heal, though the link carries all that they lack in seconds. | [3100](../../test/open/long/3100-a-heal-between-two-sites-starts-its-pulls-over.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
-| Hang or refusal | [3156](../bugs/3156-wait-ready-never-returns-for-a-node-with-tls.md) | Once a node serves its API over TLS, as the manual tells, `wait_ready` loops for ever in silence, and with it `upgrade_nodes`. | [3156](../../test/open/3156-wait-ready-never-returns-for-a-node-with-tls.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
-| Hang or refusal | [3566](../bugs/3566-a-frozen-node-holds-a-call-for-minutes.md) | A call to a frozen node takes 90 s in Python, and 2 to 4 minutes in a command, where the manual gives 60 s and 15 s of retries. | [3566](../../test/open/long/3566-a-frozen-node-holds-a-call-for-minutes.py) |
-| Hang or refusal | [3567](../bugs/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.md) | MCP's `report` gives no answer for as long as its node cannot judge a publish, where `observe` says to try again after 15 s. | [3567](../../test/open/long/3567-mcps-report-never-answers-on-a-node-that-is-cut-off.py) |
-| Hang or refusal | [3568](../bugs/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.md) | On an ephemeral node, a hiccup of the permanent ones makes `import` end with 1, as for bad input, and MCP say that nothing was published. | [3568](../../test/open/3568-an-import-on-a-runner-calls-a-hiccup-bad-input.py) |
-| Hang or refusal | [3569](../bugs/3569-new-clients-cannot-publish-where-only-v1-is-routed.md) | Upgraded commands cannot publish through a proxy that routes only /v1 and gives 503 for the rest. The changelog does not say so. | [3569](../../test/open/3569-new-clients-cannot-publish-where-only-v1-is-routed.py) |
-| Hang or refusal | [4015](../bugs/4015-a-full-node-stays-full-after-nine-tenths-have-expired.md) (K28) | A node whose disk its peers' claims have filled stays unwritable, and out of the lab, after nine tenths of its claims have expired. | [4015](../../test/open/long/4015-a-full-node-stays-full-after-nine-tenths-have-expired.py) |
 | Hang or refusal | [4156](../bugs/4156-after-an-upgrade-every-backup-fails.md) | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
 | Hang or refusal | [4218](../bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md) | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
 | Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
 | Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | [513](../../test/open/513-a-reboot-with-one-of-three-dead-stops-reads.py) |
 | Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | [1020](../../test/open/1020-a-crash-and-a-new-address-leave-a-node-uncovered.py) |
 | Hang or refusal | [005](../bugs/005-a-node-that-stayed-behind.md) | A restarted node whose marking takes longer than the step and the grace is never ready. Two of its sightings had no known cause. | [005](../../test/open/long/005-starved-node-stays-a-cut-behind.py) |
-| Hang or refusal | K27 | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | [K27](../../test/open/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.py) |
+| Hang or refusal | [K27](../bugs/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.md) | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | [K27](../../test/open/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.py) |
 | Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | [1303](../../test/open/long/1303-a-node-that-falls-far-behind-fills-its-disk.py) |
-| Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | None |
+| Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | [1771](../../test/open/long/1771-a-cut-stalls-on-busy-cores.py) |
 | Hang or refusal | K30 | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
 | Hang or refusal | [508](../bugs/508-long-split.md) | The brief's own ten-minute split took 138 s to heal on 1,000 nodes with a quarter of a core each, against 60. Before 0.3.0, 800 nodes with half a core took 57 s, and heals have since become slower. | [508](../../test/open/long/508-long-split.py) |
-| Hang or refusal | K32 | With no fault, a cut during a burst took up to 770 of 1,000 nodes out of service, refused 1,207 reads and delayed claims by 14.5 s, though `docs/expiry.md` says that reads go on. | None |
+| Hang or refusal | [K32](../bugs/K32-a-cut-during-a-burst-stops-reads.md) | With no fault, a cut during a burst took up to 770 of 1,000 nodes out of service, refused 1,207 reads and delayed claims by 14.5 s, though `docs/expiry.md` says that reads go on. | [K32](../../test/open/long/K32-a-cut-during-a-burst-stops-reads.py) |
 | Hang or refusal | [509](../bugs/509-heal-while-collecting.md) | 160 nodes on two cores had 132 digests 63 s after a split of 50 s, and all refused reads. | [509](../../test/open/long/509-heal-while-collecting.py) |
 | Hang or refusal | [2061](../bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md) | A slow disk at the first root made sound nodes stop being ready 51 times, with 7,000 answers of 429 and a p99 of 17 s. The cause is unknown. | [2061](../../test/open/long/2061-a-slow-root-slows-a-crowded-lab.py) |
-| Hang or refusal | K34 | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | None |
+| Hang or refusal | K34 | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | [K34](../../test/open/long/K34-killing-a-tenth-delays-the-rest.py) |
 | Hang or refusal | K35 | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | [K35](../../test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py) |
 | Hang or refusal | K36 | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
 | Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
-| Hang or refusal | K38 | A paged list or an export fails during a drop, and must be begun again (old promise E12). | [K38](../../test/open/K38-a-drop-ends-a-paged-list.py) |
-| Hang or refusal | [4594](../bugs/4594-a-finished-restores-hold-comes-back-after-going-back.md) | The hold of a restore that has finished comes back and stops every node's reads, once the lab has gone back a release and forward again. | [4594](../../test/open/long/4594-a-finished-restores-hold-comes-back-after-going-back.py) |
 | Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
-| Hang or refusal | [4711](../bugs/4711-a-folder-that-moves-on-never-ends-its-hold.md) | Once a forget has deleted what a killed restore read, no restore ends its hold, and reads wait for `restore --abandon`. | [4711](../../test/open/long/4711-a-folder-that-moves-on-never-ends-its-hold.py) |
-| Hang or refusal | [4753](../bugs/4753-latest-does-not-end-the-hold-of-a-one-snapshot-folder.md) | A run with --latest leaves the lab held, though it has read all that the killed restore did: the folder has one snapshot. | [4753](../../test/open/4753-latest-does-not-end-the-hold-of-a-one-snapshot-folder.py) |
-| Other | [3013](../bugs/3013-a-proof-cannot-be-read-before-it-is-sent.md) | The manual says to read a proof before sending it, and nothing shows what is in one. | [3013](../../test/open/3013-a-proof-cannot-be-read-before-it-is-sent.py) |
+| Hang or refusal | [5152](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md) | A full node still gives 507 after seven tenths of its claims have expired, and drops no more. It shows only in some runs. | [5152](../../test/open/long/5152-a-full-node-stays-full-if-its-commit-does-not-fit.py) |
+| Hang or refusal | [5171](../bugs/5171-finalize-misses-a-node-whose-system-disk-is-full.md) | `upgrade finalize` goes ahead beside a ready node of the last release, if its folder's disk is full and its data/ is on another. The node then stops. | [5171](../../test/open/5171-finalize-misses-a-node-whose-system-disk-is-full.py) |
+| Hang or refusal | [K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md) | A retry from before its node's refill gets 410, if the claim went with the disk and its agent has since said the opposite. | [K47b](../../test/open/K47b-a-retry-from-before-a-refill-is-refused.py) |
+| Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
 | Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
@@ -109,9 +96,9 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | [1121](../bugs/1121-a-quiet-publish-waits-on-full-cores.md) | Where a flood fills every core, a quiet publish takes 0.6 s at p99, and a chain 4 s. | [1121](../../test/open/long/1121-a-quiet-publish-waits-on-full-cores.py) |
 | Other | [1034](../bugs/1034-years-of-records.md) | Records are never dropped, and each change costs time in proportion to them: 110 ms at 208,000, with about 1 KB of memory each. Each new ephemeral machine adds one. | [1034](../../test/open/1034-records-are-never-dropped.py) |
 | Other | [1944](../bugs/1944-some-scenarios-fail-on-a-few-seeds.md), [818](../bugs/818-overload-tests-fail-on-some-seeds.md) | `ALabWhoseQueuesAreInItsSockets` fails on about one seed in 30, and the overload scenarios on a few in 100. | [1944](../../test/open/long/1944-some-scenarios-fail-on-a-few-seeds.py), [818](../../test/open/long/818-overload-tests-fail-on-some-seeds.py) |
-| Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | None |
+| Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | [K43](../../test/open/long/K43-a-starved-heal-receives-too-many-bytes.py) |
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
-| Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | None |
+| Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | [4924](../../test/open/long/4924-conclusions-are-slower-to-evaluate.py) |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
 | Test | K44 | `TestReadersLetAllElseRunAfterASlice` (1 in 400) got a sleep, `TestABackupCostsWhatIsNewAndChangesNoFile` now leaves out dictionaries, and `TestMemoryForEachOrphan` skips under the race detector. | None |
