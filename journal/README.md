@@ -141,6 +141,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
 - [Standing back](design/standing-back.md)
+- [Telling live claims from a backlog (not kept)](design/telling-live-claims-from-a-backlog.md)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
 - [Where a heal's time goes](design/where-a-heals-time-goes.md)
 
@@ -287,6 +288,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Questions that only many machines can answer](measurements/questions-for-a-thousand-nodes.md)
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
+- [A review of the tests that changed after 48e8207f](measurements/review-of-tests-changed-for-recorded-facts.md)
 
 ### Spreading claims
 
@@ -316,7 +318,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [K14. The copy of a report with a malformed address counted again](bugs/K14-a-report-with-a-malformed-address-counts-again.md)
 - [K15. A wrong clock that nobody outvotes](bugs/K15-a-wrong-clock-that-nobody-outvotes.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
+- [K27. A full node of 0.3.0 stops an upgraded node's reads](bugs/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.md)
 - [K3. The two roots hold each other's second copies](bugs/K3-the-roots-hold-each-others-copies.md)
+- [K32. A cut during a burst stops reads](bugs/K32-a-cut-during-a-burst-stops-reads.md)
 - [K38. A drop ends an export or a paged list](bugs/K38-a-drop-ends-an-export-or-a-list.md)
 - [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
 - [K40. Pages that queued got `too-slow`](bugs/K40-pages-that-queued-got-too-slow.md)
@@ -1240,6 +1244,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
 - [4925. A test waited a real millisecond](bugs/4925-a-test-waited-a-real-millisecond.md)
 - [5000. After any void, a pager paged a bug that it had reported as expired](bugs/5000-after-any-void-a-pager-pages-an-expired-bug.md)
+- [5001. A keyed observation gets 201, and is not stored](bugs/5001-a-keyed-observation-gets-201-and-is-not-stored.md)
 - [5030. A pager that was behind many voids never reported again](bugs/5030-a-pager-behind-many-voids-never-reports-again.md)
 - [5031. Each retraction of a shared log stalled every pager](bugs/5031-each-retraction-of-a-shared-log-stalls-every-pager.md)
 - [5032. A conclusion's numbers changed under one version](bugs/5032-a-conclusions-numbers-change-under-one-version.md)
@@ -1261,6 +1266,21 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5097. A fast resolve hides a conclusion](bugs/5097-a-fast-resolve-hides-a-conclusion.md)
 - [5098. A line with an early built_at was refused for good](bugs/5098-a-line-with-an-early-built-at-is-refused-for-good.md)
 - [5099. A file's resolve did not close its own sighting](bugs/5099-a-files-resolve-does-not-close-its-own-sighting.md)
+- [5110. A backup under fast clocks stops expiry](bugs/5110-a-backup-under-a-fast-clock-stops-expiry.md)
+- [5111. After a restore, a backdated claim misses the next backup](bugs/5111-after-a-restore-a-backdated-claim-misses-the-next-backup.md)
+- [5112. After a restore, an export misses a lost backdated claim](bugs/5112-after-a-restore-an-export-misses-a-lost-backdated-claim.md)
+- [5113. A node that was cut off for a restore misses a backdated bug](bugs/5113-a-cut-off-node-misses-a-backdated-bug.md)
+- [5114. A feed resumed at a wrong place after a rebuild](bugs/5114-a-feed-resumed-at-a-wrong-place-after-a-rebuild.md)
+- [5130. A side that stood back shunned quick peers for a minute](bugs/5130-a-stand-shuns-quick-peers.md)
+- [5131. After a restore, backdated claims miss the backup](bugs/5131-after-a-restore-backdated-claims-miss-the-backup.md)
+- [5132. An export misses a lost claim that was called stored](bugs/5132-an-export-misses-a-lost-stored-claim.md)
+- [5134. A node that was down brings an expired flood back](bugs/5134-a-node-that-was-down-brings-an-expired-flood-back.md)
+- [5150. A date just before an ongoing void escapes it](bugs/5150-a-date-just-before-an-ongoing-void-escapes-it.md)
+- [5151. A batch's moved resolve hides its later regression](bugs/5151-a-batchs-moved-resolve-hides-its-later-regression.md)
+- [5152. A full node stays full if its commit does not fit](bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md)
+- [5170. A failed backup ends a restore's wait](bugs/5170-a-failed-backup-ends-a-restores-wait.md)
+- [5171. `upgrade finalize` misses a node whose system disk is full](bugs/5171-finalize-misses-a-node-whose-system-disk-is-full.md)
+- [5172. The remedy for a lone key destroys enrolments](bugs/5172-the-remedy-for-a-lone-key-destroys-enrolments.md)
 - [5340. A lone node that is backed up, and keeps crashing, expires nothing](bugs/5340-a-lone-node-that-crashes-expires-nothing.md)
 - [5360. A damaged key file names no remedy](bugs/5360-a-damaged-key-file-names-no-remedy.md)
 - [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
