@@ -1,6 +1,6 @@
 # A review of the tests that changed after 48e8207f
 
-Fixes replaced tests that asserted old rules. A model that wrote none of them read each change, up to fa93826f.
+Fixes replaced tests that asserted old rules. A model that wrote none of them read each change, up to 57feb803.
 It asked whether the new test is as strict, and whether a limit, timing, workload, seed or excuse was loosened beyond what the manual requires.
 It ran none of them, and passed over files that only gained lines. It found no fault test whose limit, timing, workload or seed had changed.
 
@@ -11,6 +11,15 @@ It ran none of them, and passed over files that only gained lines. It found no f
 | 0c68c145: both checkers allow a 410 for a `default_at` from before a refill | The manual has this 410, so the checkers needed a rule, but theirs is too wide. It excuses the retry of a request that has had a 201, which is owed the same id. The later claim need only have been sent, even if it was refused. `test/outsider` looks in the whole family, and has no test of its rule. The release de97a1f promised the same id however late a retry came, so the refusal remains a known issue ([K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)). |
 | 273f2982: dictionaries retire after any drop | `TestWithheldTextLeavesTheDictionariesOnceItHasExpired` asserts the same, but now passes by that rule too. So it no longer shows that withheld text goes with no wait. |
 | 697336bd: `test/counts` allows a joined list's cursor a 422 once a group has parted | The manual does not name that cause. Any parted group will do, even one that the query cannot select. |
+
+## What came of them
+
+- Neither checker now excuses a retry whose attempt the node holds, and both keep to the finding. `test/outsider` still takes a later claim that was only sent, and has no test of its rule. The long runs were not repeated.
+- K47b is in the README, and has a case.
+- The manual names a parted bug as a cause of 422, and `test/counts` asks that the query can select it.
+- The author of the test of withheld text reports that it now asserts which rule retired the dictionaries.
+
+Two fixes were undone. The test of a voided flood went with one, and half of `TestOnlyClaimsFromBeforeASplitPassForRestoredOnceItHeals` now asserts the other's absence. Both tests were newer than 48e8207f.
 
 ## As strict as before
 
@@ -23,7 +32,6 @@ It ran none of them, and passed over files that only gained lines. It found no f
 | `withDatingNode` tells the store of level 4 | It now counts by the rules that it was meant to test. |
 | `TestAReplayedEventHasTheVersionThatItsFindingHadThen` | It is still exact. The manual does not say how many steps a fallen conclusion adds. |
 | 4730's case dates another agent's sighting before the file | It asserts the same counts, and a resolve that was dated at the second import would still fail it. A sighting after the first import rightly stays open. |
-| 3526's open case has a total of 15,000 | It shows what is left. `TestAVoidedFloodStaysUntilOtherClaimsNeedItsRoom` has the part that was fixed. |
 | `losePlace` refills the node | The assertions are the same, and a rebuild has tests of its own. |
 | `TestNoOtherRecordMakesUpForALostOne` | Its lists are in order of arrival. The verdicts stay, and two rows are added. |
 | `TestARestoreOfAFolderEndsTheHoldsFromBeforeAnyNumberOfRuns` | It also asks that a folder which lacks a snapshot ends nothing. |
