@@ -289,6 +289,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
 - [A review of the tests that changed after 48e8207f](measurements/review-of-tests-changed-for-recorded-facts.md)
+- [The loose checks, read again](measurements/the-loose-checks-read-again.md)
 
 ### Spreading claims
 
