@@ -1,10 +1,10 @@
-# 5001. A keyed observation gets 201, and is not stored
+# 5001. A keyed observation got 201, and was not stored
 
-Found by a model that tested from outside. An agent retracts a claim, and gives its key to one with a new body. The reply is the old claim. If the retraction is then voided, the new sighting is not there to reopen the bug.
+Found by a model that tested from outside. An agent retracted a claim, and gave its key to one with a new body. The reply was the old claim. When the retraction was voided, the new sighting was not there to reopen the bug.
 
-**Cause.** A node answers any request with a spent key by the claim that spent it.
+**Cause.** A node answered any request with a spent key by the claim that had spent it.
 
-**Not fixed yet.** We built a fix that stores a request which says something else, unless its key is its run or report, or it is dated before that claim. The case held, and so did three fault tests.
-The tests of the API and the commands did not finish with it on a busy machine, so it is not in. Left to try: run those.
+**Fix.** It does so only if the request says the same. Any other is stored, and its key withdraws it.
+A request whose key is its run or report still gets the old claim, or a log that has grown would publish again the text that was taken back. So does one that is dated before that claim, which no key would withdraw.
 
-Its case is `test/open/5001-a-keyed-observation-gets-201-and-is-not-stored.py`.
+**Test.** `TestNewContentUnderASpentKeyIsStoredAndWithdrawn`.

@@ -1,0 +1,24 @@
+package publish
+
+import (
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+)
+
+func TestNewContentUnderASpentKeyIsStoredAndWithdrawn(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		keyed := sighting
+		keyed.Key = claim.DigestOf("crash-17")
+		first := n.say(n.ann, in(0, keyed))
+		n.say(n.ann, in(0, retractionOf(first)))
+		if n.say(n.ann, in(0, keyed)) != first {
+			t.Error("a repeat is another claim")
+		}
+		keyed.Body = "seen after the fix"
+		if held, err := n.Queries.Claim(n.say(n.ann, in(0, keyed))); err != nil || held.Body != keyed.Body || !held.Retracted {
+			t.Errorf("the claim has the body %q, and retracted %t: %v", held.Body, held.Retracted, err)
+		}
+		n.want("after both", 0, 0)
+	})
+}
