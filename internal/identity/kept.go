@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -51,4 +52,16 @@ func (r *Registry) KeepBundle() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.keepBundle(r.View())
+}
+
+// KeepFirstBundle is KeepBundle for a folder of records that is not open, and so replaces no earlier copy.
+func KeepFirstBundle(fsys disk.FS, dir string) error {
+	kept, bundled, _ := recordFolder{fs: fsys, dir: dir}.readKept() // with no bundle there is nothing to keep
+	if len(kept) > 0 || len(bundled) == 0 {
+		return nil
+	}
+	if err := disk.WriteAtomic(fsys, filepath.Join(dir, keptFile), bundled); err != nil {
+		return fmt.Errorf("keeping a copy of the bundle's records: %w", err)
+	}
+	return nil
 }

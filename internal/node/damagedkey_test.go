@@ -30,3 +30,22 @@ func TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy(t *testing.T) {
 		t.Errorf("the node gave %v", err)
 	}
 }
+
+func TestANodeThatStopsOnItsKeyKeepsItsBundlesRecordsFirst(t *testing.T) {
+	lab := newLab(t, 1)
+	dir := lab.NodeDir(lab.Nodes[0])
+	bundled := filepath.Join(dir, node.RecordsDir, identity.BundledFile)
+	first, err := os.ReadFile(bundled)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, emptied := range []string{filepath.Join(dir, node.KeyFile), bundled} {
+		if err := os.Truncate(emptied, 0); err != nil {
+			t.Fatal(err)
+		}
+		stopped := node.Run(t.Context(), node.Options{Dir: dir})
+		if kept, err := os.ReadFile(filepath.Join(dir, node.RecordsDir, "kept")); !bytes.Equal(kept, first) {
+			t.Errorf("it kept %d bytes of %d: %v; it said: %v", len(kept), len(first), err, stopped)
+		}
+	}
+}

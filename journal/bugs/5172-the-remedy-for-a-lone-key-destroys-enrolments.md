@@ -4,6 +4,9 @@ Found by a model that tested the fix of [5064](5064-a-lab-of-one-cannot-rekey-it
 
 **Cause.** It stops on its key before it makes `records/kept`.
 
-**Not fixed yet.** The error and the manual now give the command that makes that copy. Left to try: make it before the key is read.
+**Fix.** A node that stops on its key makes that copy first. `TestANodeThatStopsOnItsKeyKeepsItsBundlesRecordsFirst` shows it.
+
+**What is left.** If the new bundle is copied before this release has been run at all, the old file is gone already. The error and the manual give the command that makes the copy.
+Left to try: give each bundle's records a file name of their own.
 
 Its case is `test/open/5172-the-remedy-for-a-lone-key-destroys-enrolments.py`.

@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 91 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 90 open bugs, worst kind first, and 86 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -14,7 +14,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | [4210b](../../test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py) |
 | Loss | [K6b](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two machines of three lose their stores and their manifests, an export to a new name succeeds without a claim that only they held. | [K6b](../../test/open/K6b-an-export-succeeds-after-two-machines-are-lost.py) |
 | Loss | [K7b](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if every node's disk is replaced meanwhile. | [K7b](../../test/open/K7b-a-backdated-claim-is-missed-once-every-disk-is-replaced.py) |
-| Loss | [5001](../bugs/5001-a-keyed-observation-gets-201-and-is-not-stored.md) | A new observation whose `key` is that of a retracted claim gets 201 `stored`, and is not stored. The reply is the old claim. | [5001](../../test/open/5001-a-keyed-observation-gets-201-and-is-not-stored.py) |
 | Loss | [5172](../bugs/5172-the-remedy-for-a-lone-key-destroys-enrolments.md) | A lab of one that follows the remedy in the error for a damaged node.key loses every old finding's count, if this release has never started there. | [5172](../../test/open/5172-the-remedy-for-a-lone-key-destroys-enrolments.py) |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |

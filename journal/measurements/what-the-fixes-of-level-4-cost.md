@@ -16,10 +16,25 @@ The two commits ran in turn, three times each. Each figure is the median, and th
 
 A 201 takes half as long again. The manifest's note of what is flushed is now itself flushed before anything is acknowledged, so each side has two flushes in a row.
 Without that, damage to the last second before a power cut passed for a torn write ([301](../bugs/301-a-store-knows-what-it-has-lost.md)). It was not tuned.
-The p99 varies more between runs than between commits. Bytes on disk were not measured; no format of a claim changed.
+The p99 varies more between runs than between commits.
 
 The same runs of e79cfa2d gave 112 µs of CPU (111-115) against 102 (102-106), and a median 201 of 6.3 ms (6.3-6.6) against 4.3 (4.1-4.4).
 
 With the new counting rules and the fixes of second copies, 6844574e gave 115 µs (103-123) against 98 (94-102), and a median 201 of 6.4 ms (5.2-12.8) against 4.0 (4.0-4.5).
 Its slowest run waited 32 s for the host's cores, where the other five waited 4 s at most. Its other two took 13% and 5% more CPU than the run before each, which is about what the second flush
 already cost. So these runs show no further cost, and cannot rule out a few per cent.
+
+## With runs, and on disk
+
+The same load with `--runs 0.3`, on a lab of 16 from `cluster init` with two cores each, three times each in turn. The folders were measured after a clean stop, with about 35,760 claims on each node.
+
+| | de97a1f | 7c23a653 |
+| --- | --- | --- |
+| CPU a claim a node, µs | 99 (96-105) | 115 (112-118) |
+| Counted on a node at the median, ms | 37 (37-39) | 40 (39-57) |
+| Counted on a node at p99, ms | 93 (89-100) | 93 (91-967) |
+| A node's `data/`, MiB | 19.0 (19.0-19.0) | 19.1 (19.0-19.1) |
+| Private memory, MiB | 55 (53-55) | 55 (55-60) |
+
+The slow run waited 26 s for the host's cores, and the others 4 s at most. A claim takes a sixth more CPU. About half of that came with the second flush.
+The rest was not traced. By reading, a publish with a run now looks up its finding, and each 201 writes a note of the last claim that was called stored. None of it was tuned.

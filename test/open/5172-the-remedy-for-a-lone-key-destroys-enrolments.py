@@ -1,10 +1,8 @@
-"""A lab of one that follows the remedy in the error for a damaged node.key loses every old finding's count, if this release has never started there.
+"""A lone node loses every old count if a new bundle is copied over it before this release has ever been run there.
 
-Steps: a lone node of de97a1f has a bug with three witnesses. Its node.key is damaged. Start this release, and do as its error says.
-With CONTROL this release has started once before the damage.
-Right: the bug counts 3.
-Promise: with `data/` kept, a rekey loses nothing; "In a lab of one, make the new bundle with `cluster init --authority`" (operations.md).
-Cause: Run stops at the key before KeepBundle, so there is no records/kept, and the remedy writes over the only copy of the enrolments.
+Steps: run a lab of one on de97a1f. Lose its key, copy a new bundle over its folder, and start this release. CONTROL starts this release once before.
+Right: the bug still counts 3.
+Cause: there is no records/kept yet, and the bundle writes over the only copy of the enrolments.
 """
 
 import os
@@ -29,8 +27,6 @@ async def main(scratch: Path) -> str:
             await lab.up()
             node.kill(signal.SIGTERM)
         (node.dir / "node.key").write_bytes(b"")
-        _, error = await cli(node, "serve", "--dir", node.dir)
-        need("cluster init --authority" in error, f"harness: {error}")
         with make(scratch, 1, "--authority", lab.root / "authority.key") as new:
             subprocess.run(f"tar -C {new.nodes[0].dir} -c . | tar -C {node.dir} -x", shell=True, check=True)
             node.agents = new.nodes[0].agents

@@ -90,7 +90,17 @@ class Calls:
         return any(
             c.kind in opposite and c.own_time >= at and self.history.sent[c.id] < e["t1"]
             for c in own
-            if c.finding in {attempt.finding for attempt in attempts}
+            if c.finding in {attempt.finding for attempt in attempts} and not self.always_refused(c)
+        )
+
+    def always_refused(self, c: Claim) -> bool:
+        """Tells whether each attempt of a claim got a 4xx, so that no node can have held it."""
+        return all(
+            400 <= result.get("error", {}).get("status", e["code"] or 0) < 500
+            for e in self.events["publish"]
+            if e["agent"] == c.origin
+            for q, result in zip(e["requests"], results(e), strict=True)
+            if q.items() <= c.request.items()
         )
 
     def count(self, c: Claim, count: int, when: float) -> None:
