@@ -1245,7 +1245,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
 - [4925. A test waited a real millisecond](bugs/4925-a-test-waited-a-real-millisecond.md)
 - [5000. After any void, a pager paged a bug that it had reported as expired](bugs/5000-after-any-void-a-pager-pages-an-expired-bug.md)
-- [5001. A keyed observation gets 201, and is not stored](bugs/5001-a-keyed-observation-gets-201-and-is-not-stored.md)
+- [5001. A keyed observation got 201, and was not stored](bugs/5001-a-keyed-observation-gets-201-and-is-not-stored.md)
 - [5030. A pager that was behind many voids never reported again](bugs/5030-a-pager-behind-many-voids-never-reports-again.md)
 - [5031. Each retraction of a shared log stalled every pager](bugs/5031-each-retraction-of-a-shared-log-stalls-every-pager.md)
 - [5032. A conclusion's numbers changed under one version](bugs/5032-a-conclusions-numbers-change-under-one-version.md)
@@ -1286,6 +1286,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5360. A damaged key file names no remedy](bugs/5360-a-damaged-key-file-names-no-remedy.md)
 - [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
 - [5401. A foreign event id could fit a gap in the log](bugs/5401-a-foreign-event-id-fitted-a-gap.md)
+- [](bugs/5402-two-stages-of-ci-starve-each-other.md)
 
 ### Reviews and whole-lab checks
 
