@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 90 open bugs, worst kind first, and 86 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 92 open bugs, worst kind first, and 88 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -52,6 +52,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
 | Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
+| Wrong answer | [5190](../bugs/5190-a-repeat-of-a-later-retracted-claim-is-published-again.md) | A repeat of a retracted claim is published again, unless that claim was the first with its key. It can then reopen a fixed bug. | [5190](../../test/open/5190-a-repeat-of-a-later-retracted-claim-is-published-again.py) |
+| Wrong answer | [5191](../bugs/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md) | A claim that its key has withdrawn counts again when its run is imported. | [5191](../../test/open/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
@@ -99,6 +101,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
 | Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | [4924](../../test/open/long/4924-conclusions-are-slower-to-evaluate.py) |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
+| Test | [5402](../bugs/5402-two-stages-of-ci-starve-each-other.md) | `TestExpiryThroughAllFaults` and `TestAvailability` fail if other work shares CI's machine. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
 | Test | K44 | `TestReadersLetAllElseRunAfterASlice` (1 in 400) got a sleep, `TestABackupCostsWhatIsNewAndChangesNoFile` now leaves out dictionaries, and `TestMemoryForEachOrphan` skips under the race detector. | None |
 | Loose check | K45 | `copiesStay` still excuses the loss, with one disk, of a pending claim that had two copies and is older than the horizon. That rule went with 913's fix, so this checker would not see that loss return. The second checker would. | None |
