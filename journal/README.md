@@ -1282,11 +1282,13 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5170. A failed backup ends a restore's wait](bugs/5170-a-failed-backup-ends-a-restores-wait.md)
 - [5171. `upgrade finalize` misses a node whose system disk is full](bugs/5171-finalize-misses-a-node-whose-system-disk-is-full.md)
 - [5172. The remedy for a lone key destroys enrolments](bugs/5172-the-remedy-for-a-lone-key-destroys-enrolments.md)
+- [5190. A repeat of a later retracted claim is published again](bugs/5190-a-repeat-of-a-later-retracted-claim-is-published-again.md)
+- [5191. A claim that its key withdrew does not spend its run](bugs/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md)
 - [5340. A lone node that is backed up, and keeps crashing, expires nothing](bugs/5340-a-lone-node-that-crashes-expires-nothing.md)
 - [5360. A damaged key file names no remedy](bugs/5360-a-damaged-key-file-names-no-remedy.md)
 - [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
 - [5401. A foreign event id could fit a gap in the log](bugs/5401-a-foreign-event-id-fitted-a-gap.md)
-- [](bugs/5402-two-stages-of-ci-starve-each-other.md)
+- [5402. Two stages of CI starve each other on a busy machine](bugs/5402-two-stages-of-ci-starve-each-other.md)
 
 ### Reviews and whole-lab checks
 
