@@ -22,3 +22,22 @@ func TestNewContentUnderASpentKeyIsStoredAndWithdrawn(t *testing.T) {
 		n.want("after both", 0, 0)
 	})
 }
+
+func TestAKeyThatNamesAWithdrawnRunOrReportRepeatsItUnlessItSaysMore(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		log := logOf("job-7")
+		log.Report = claim.DigestOf("abc")
+		first := n.say(n.ann, in(0, log))
+		n.say(n.ann, in(0, retractionOf(first)))
+		for _, name := range []string{"abc", "job-7"} {
+			keyed := sighting
+			if keyed.Key = claim.DigestOf(name); n.say(n.ann, in(0, keyed)) != first {
+				t.Errorf("a repeat under the key %s is another claim", name)
+			}
+			if keyed.Body = "news"; n.say(n.ann, in(0, keyed)) == first {
+				t.Errorf("a new body under the key %s was not stored", name)
+			}
+		}
+		n.want("after all of them", 0, 0)
+	})
+}
