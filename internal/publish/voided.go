@@ -6,13 +6,12 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/query"
 )
 
 // checkVoids refuses a new claim whose date would let it escape an ongoing void. No further void would be signed for it.
 func (s *sealer) checkVoids(p *Outcome, r *Draft) error {
 	now := uint64(r.Now.UnixMicro())
-	if r.Kind == claim.Relay || max(now, r.At)-min(now, r.At) <= query.DateTolerance {
+	if r.Kind == claim.Relay || r.At == now {
 		return nil
 	}
 	signer, _ := s.Registry.Signer(s.agent.Enrolment())

@@ -24,3 +24,19 @@ func TestNoDateEscapesAnOngoingVoidUntilItEnds(t *testing.T) {
 		n.say(n.ann, during)
 	})
 }
+
+func TestNoDateNearThePresentEscapesAnOngoingVoid(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		void, err := n.lab.Authority.OngoingVoid("a", in(0, sighting).At, in(time.Second, sighting).At)
+		if _, addErr := n.Registry.Add(void); errors.Join(err, addErr) != nil {
+			n.t.Fatal(err, addErr)
+		}
+		for _, by := range []time.Duration{-time.Microsecond, time.Second + time.Microsecond} {
+			for _, draft := range []Draft{in(by, sighting), {Claim: in(by, sighting).Claim, Dated: true}} {
+				if send(n.t, n.Publisher, n.ann, draft)[0].Err == nil {
+					n.t.Errorf("a claim was taken that is dated %v from now, by its at: %t", by, draft.Dated)
+				}
+			}
+		}
+	})
+}
