@@ -48,6 +48,9 @@ func (s *sealer) followResolves(p *Outcome, r *Draft) error {
 	given := r.At
 	if r.At = at; s.moved != nil {
 		s.moved[resolvedAt] = move{given, at}
+		if r.Kind == claim.Resolve {
+			s.movedResolves[resolvedAt] = move{given, at}
+		}
 	}
 	return s.sign(p, r)
 }

@@ -21,7 +21,7 @@ func (s *sealer) noteResolveHeard(p *Outcome, r *Draft) error {
 	if date == 0 && err == nil && r.follows(resolves.Heard) {
 		var made bool
 		if made, err = s.wasMade(p, r); !made {
-			date = resolves.Heard
+			date = s.lastBefore(r, resolves.Heard)
 		}
 	}
 	if date == 0 || err != nil {
@@ -31,6 +31,14 @@ func (s *sealer) noteResolveHeard(p *Outcome, r *Draft) error {
 		s.moved[date] = move{r.At, max(s.moved[date].to, date+1)}
 	}
 	return s.sign(p, r)
+}
+
+// lastBefore returns the date of a resolve that was heard, or that to which the batch has moved a further one from before a draft's code.
+func (s *sealer) lastBefore(r *Draft, heard uint64) uint64 {
+	if further := s.movedResolves[heard]; further.from < cmp.Or(r.BuiltAt, r.At) {
+		return max(heard, further.to)
+	}
+	return heard
 }
 
 // follows reports whether a new request is to follow a resolve of some date, which its node had heard.

@@ -82,3 +82,19 @@ func TestALogThatFollowedAResolveIsFoundOnceItsGroupHasParted(t *testing.T) {
 		}
 	})
 }
+
+func TestALogFollowsTheMovedResolveOfItsOwnBatch(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		fix := resolveOf(n.say(n.ann, in(0, sighting)))
+		n.say(n.bob, in(5*time.Minute, fix))
+		batch := []Draft{in(0, logOf("1")), in(time.Microsecond, fix), in(2*time.Microsecond, logOf("2"))}
+		last := n.say(n.ann, batch...)
+		n.want("after a log, a resolve and a new log", 1, 1)
+		if n.say(n.ann, batch...) != last {
+			t.Error("a retry is another claim")
+		}
+		oldCode := builtAt(time.Now().Add(-time.Millisecond))
+		n.say(n.ann, in(0, fix), in(time.Microsecond, oldCode))
+		n.want("after a further resolve, and a crash of code from before it", 1, 0)
+	})
+}

@@ -41,3 +41,20 @@ func TestAKeyThatNamesAWithdrawnRunOrReportRepeatsItUnlessItSaysMore(t *testing.
 		n.want("after all of them", 0, 0)
 	})
 }
+
+func TestARepeatOfAnyRetractedClaimOfAKeyGetsThatClaim(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		keyed, ids := sighting, map[string]claim.ID{}
+		keyed.Key = claim.DigestOf("crash-17")
+		for _, keyed.Body = range []string{"first", "second", "third"} {
+			ids[keyed.Body] = n.say(n.ann, in(0, keyed))
+			n.say(n.bob, in(0, keyed))
+		}
+		n.say(n.ann, in(0, retractionOf(ids["third"])))
+		for body, id := range ids {
+			if keyed.Body = body; n.say(n.ann, in(0, keyed)) != id {
+				t.Errorf("a repeat of the %s is another claim", body)
+			}
+		}
+	})
+}

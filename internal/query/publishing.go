@@ -91,7 +91,37 @@ func (q *Queries) PendingTimes(side pool.Side) []uint64 { return q.pool.Times(si
 // Withdrawn returns the first of an origin's claims in a finding that a new one with a key would
 // repeat: one that is voided or retracted, and has that as its key, its run or its report.
 func (q *Queries) Withdrawn(origin string, id claim.FindingID, key claim.Digest) (held ledger.Held, found bool, err error) {
-	err = q.Source.Read(func(p tally.Pinned) error {
+	err = q.withWithdrawals(origin, id, func(w *withdrawals) error {
+		first, err := w.firstToSpend(key)
+		if found = first != nil && err == nil; found {
+			held, err = w.Load(first.Seq)
+		}
+		return err
+	})
+	return held, found, err
+}
+
+// mostCompared bounds the blocks that one request reads, if its agent gives one key to ever new text.
+const mostCompared = 256
+
+// WithdrawnLike is Withdrawn for any such claim that passes a test, among the mostCompared that came last.
+func (q *Queries) WithdrawnLike(origin string, id claim.FindingID, key claim.Digest, like func(*ledger.Held) bool) (held ledger.Held, found bool, err error) {
+	err = q.withWithdrawals(origin, id, func(w *withdrawals) error {
+		bearers, err := w.bearersOf(w.in, key)
+		for i, left := len(bearers)-1, mostCompared; i >= 0 && left > 0 && !found && err == nil; i-- {
+			if c := &bearers[i]; c.Seq < w.end && w.isOwn(c) && w.spends(c, &err) {
+				held, err = w.Load(c.Seq)
+				found, left = err == nil && like(&held), left-1
+			}
+		}
+		return err
+	})
+	return held, found, err
+}
+
+// withWithdrawals calls fn with an origin and a finding in hand, unless the finding is unknown or the origin has withdrawn nothing.
+func (q *Queries) withWithdrawals(origin string, id claim.FindingID, fn func(*withdrawals) error) error {
+	return q.Source.Read(func(p tally.Pinned) error {
 		if !p.State.HasRetracted(origin) && !p.State.SignerTable.HasVoidsOf(origin) {
 			return nil
 		}
@@ -103,13 +133,8 @@ func (q *Queries) Withdrawn(origin string, id claim.FindingID, key claim.Digest)
 		if err := w.turnTo(origin, finding); err != nil {
 			return err
 		}
-		first, err := w.firstToSpend(key)
-		if found = first != nil && err == nil; found {
-			held, err = w.Load(first.Seq)
-		}
-		return err
+		return fn(w)
 	})
-	return held, found, err
 }
 
 // FindingStatedBy returns the finding of an observation or a derivation, pending or not, or else zero.

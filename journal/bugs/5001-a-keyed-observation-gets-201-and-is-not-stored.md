@@ -8,3 +8,5 @@ Found by a model that tested from outside. An agent retracted a claim, and gave 
 A request whose key is its run or report still gets the old claim, or a log that has grown would publish again the text that was taken back. So does one that is dated before that claim, which no key would withdraw.
 
 **Test.** `TestNewContentUnderASpentKeyIsStoredAndWithdrawn`.
+
+That first took a request whose key is the old claim's run or report for new content, since their names differ. The Python client's tests caught it. Names that a request leaves out now say nothing (`TestAKeyThatNamesAWithdrawnRunOrReportRepeatsItUnlessItSaysMore`).

@@ -4,6 +4,6 @@ Found by a model that tested from outside. A bug has a resolve from a fast clock
 
 **Cause.** The last observation's `after_resolve` is the stored resolve's date, and the batch's own resolve was moved past that. The fix of 5099 moves it after a sighting with a run too.
 
-**Not fixed yet.** Left to try: follow the last date to which the batch has moved a resolve.
+**Fix.** It follows the last date to which the batch has moved a resolve, unless its code was built before that resolve was asked for.
 
-Its case is `test/open/5151-a-batchs-moved-resolve-hides-its-later-regression.py`.
+**Test.** `TestALogFollowsTheMovedResolveOfItsOwnBatch`.

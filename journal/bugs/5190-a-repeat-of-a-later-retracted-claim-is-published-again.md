@@ -2,8 +2,8 @@
 
 Found by a model that tried to break the fix of 5001. Two claims had one key, and both were retracted. Each repeat of the second was stored anew. Those are withdrawn, but reopened a fixed bug once the retraction was voided.
 
-**Cause.** `saysMore` compares a request only with the first claim that spent its key.
+**Cause.** The node compared a request only with the first claim that spent its key.
 
-**Not fixed yet.** The fix of 5001 stays, since that bug lost a claim that got 201. Left to try: compare with each withdrawn claim of that key.
+**Fix.** It is also compared with the last 256 that were retracted or voided. The bound keeps an agent that gives one key to ever new text from making each request read all of it. Past it, a repeat is stored and withdrawn.
 
-Its case is in `test/open`.
+**Test.** `TestARepeatOfAnyRetractedClaimOfAKeyGetsThatClaim`.
