@@ -33,7 +33,12 @@ func (s *Store) rebuildMakesRoom() bool {
 	defer s.checkpoints.mu.Unlock()
 	l := s.now().ledger
 	held, dead := l.Held(), l.Dropped-l.Base
-	if !s.compactor.Cramped() || dead <= held || held > defaultMostUncommitted || s.checkpoints.unlogged != nil || s.health.writeErr() != nil {
+	switch {
+	case held > defaultMostUncommitted || s.checkpoints.unlogged != nil || s.health.writeErr() != nil:
+		return false
+	case s.checkpoints.failed.Load() && l.Dropped > s.checkpoints.dropped+held:
+		return true // nothing shrinks until a commit fits, and this index has lost most of its claims since the last that did
+	case !s.compactor.Cramped() || dead <= held:
 		return false
 	}
 	written, owed := s.indexBytes()

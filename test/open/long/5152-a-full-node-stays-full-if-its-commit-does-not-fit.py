@@ -1,6 +1,6 @@
-"""A full node still gives 507 after seven tenths of its claims have expired, and drops no more. It shows only in some runs.
+"""A full node still gives 507 after eight tenths of its claims have expired.
 
-Steps: one node quickly takes 72,600 claims, of which 12,600 will stay. Another program fills its disk before the index is committed. Set a short policy.
+Steps: one node quickly takes 90,605 claims, of which 15,605 will stay. Another program fills its disk before the index is committed. Set a short policy.
 With CONTROL the other program leaves 15 MiB.
 Right: all the lone claims go, and the node takes claims again.
 Promise: a drop "works even on a full disk" (docs/expiry.md). It is a rest of 4015.
@@ -11,7 +11,7 @@ Either makes rebuildMakesRoom (internal/store/bloated.go) say no.
 import os, sys
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
 from expiring import *
 
 
@@ -24,7 +24,7 @@ async def main(scratch):
                 node, [dict(kind="observe", subject=f"k{j}", verdict="v") for j in range(300)], agent
             )
         await say(node, 2, kind="relay", parents=[ids[0][:-8] + "0" * 8])
-        for i in range(12):
+        for i in range(15):
             await noise(node, 5000)
             for agent in (0, 1):
                 await batch(
@@ -32,6 +32,8 @@ async def main(scratch):
                     [dict(kind="observe", subject=f"kept {i} {j}", verdict="v") for j in range(500)],
                     agent,
                 )
+        await asyncio.sleep(3.5)  # the policy keeps the whole step of the newest five
+        await noise(node, 5)
         other = await fill()
         with open(other, "ab", buffering=0) as file:
             file.write(bytes(0 if CONTROL else shutil.disk_usage(other.parent).free))
