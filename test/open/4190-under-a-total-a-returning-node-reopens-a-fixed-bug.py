@@ -2,7 +2,7 @@
 
 Steps: a bug is reported. One node of three is cut off, two of its agents report it too, and it goes down. The others resolve the bug and eight more, and
 the far horizon passes. Start the node. With CONTROL the policy has no total.
-Right: the finding is gone, or its open_count is 0.
+Right: in every answer the finding is gone, or its open_count is 0.
 Promise: the lab keeps "resolves, so that a node which comes back with old witnesses reopens no bug"; "No drop raises a count" (docs/expiry.md).
 Cause: keepResolved in internal/retention/marking/resolved.go keeps only the latest far resolves, while unshared claims are now spared through a
 restart. de97a1f passes only because the finding goes there, unshared witnesses and all.
@@ -32,10 +32,20 @@ async def main(scratch: Path) -> str:
             await say(a, kind="resolve", parents=[other])
         await short_policy(lab, *(() if CONTROL else ("--total", "20")))
         await pass_horizon([a, b], which="horizon" if CONTROL else "far_horizon")
-        await lab.up()
-        await level(lab)
-        found = [(f["count"], f["open_count"]) for f in (await a.get("/v1/findings?subject=bug"))["findings"]]
-        figure = f"the fixed bug's count and open_count are {found}"
+
+        async def come_back():
+            await lab.up()
+            await level(lab)
+            await asyncio.sleep(1)
+
+        found, back = set(), asyncio.create_task(come_back())
+        while not back.done():  # the next cut takes the witnesses, which may be before the nodes agree
+            code, answer = await a.call("/v1/findings?subject=bug")
+            if code == 200:
+                found |= {(f["count"], f["open_count"]) for f in answer["findings"]}
+            await asyncio.sleep(0.005)
+        await back
+        figure = f"the fixed bug's count and open_count were {sorted(found)}"
         need(all(still_open == 0 for _, still_open in found), figure)
     return figure
 
