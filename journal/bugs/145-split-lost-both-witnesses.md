@@ -24,5 +24,23 @@ No node led a drop while a permanent one was away, unless its disk was full or t
 
 With one of six nodes dead, no cut came at all. So a lab that always has a dead machine would drop only after refusing publishes, and the rule was not kept.
 
-**Left to try.** Each node keeps its own share of the lone observations that were dropped while nodes were away, by a hash of the finding. A node that returns asks for those of its findings before it drops.
-With 800 nodes and three copies, a hundredth of each disk would hold over twice the total. It needs a second store and a new request, and expired text would stay on the disks.
+## Built: a shelf of dropped observations
+
+The idea was that each node keeps a share of the lone observations that are dropped while nodes are away, by a hash of the finding. With 800 nodes and three copies, a hundredth of each disk would hold over twice the total.
+
+We built the part that needs no new request. Each node kept all that it dropped, in memory. Before a marking it took back those whose finding had gained an old observation. These are real processes, one run each.
+
+| Cut off | Without the shelf | With it |
+| --- | --- | --- |
+| One node of three | The finding is gone | Its count is 2 |
+| Two nodes of five | The finding is gone | The finding is gone |
+
+A lone node spares its witness, since no peer has been offered it, and so the majority hears of it. Two nodes have shared theirs, and drop it as they follow the cut. Each witness then lies on its own side's shelf.
+
+It was not kept, for that and for two reasons that come from reading.
+
+- A lab that always has a dead machine would always fill its shelves. Expired text, withheld or not, would stay on the disks, against what the manual promises.
+- A shelved witness can outlast the resolve that closed it, and would come back without it, as in [4190](4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md).
+
+**Left to try.** After a heal the two sides compare their shelves by finding, and each shelf also keeps what holds its witnesses down. That is a second replicated store with an expiry of its own.
+A longer `--at-least` or `--grace` buys the same time today, with more disk.
