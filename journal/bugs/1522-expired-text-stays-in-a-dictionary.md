@@ -19,6 +19,12 @@ See [dictionaries of repeats](../design/dictionaries-of-repeats.md#retiring-them
 Any drop now retires the dictionaries that a node then has, [after a wait](../design/dictionaries-of-repeats.md#after-any-drop) that grows with the store.
 Tests: `TestSharedTextLeavesTheDictionariesOnceItHasExpired` and `TestDictionariesRetireOneWaitAfterTheFirstDrop`.
 
-**What is left.** The text stays for that wait, and in the dictionaries of backup folders.
+## Text that a backup took in after it had expired (1522b)
 
-Its case is `test/open/1522b-a-backup-folder-keeps-expired-text.py`.
+A run copied the node's frames, and so its dictionaries, during that wait. Even a new folder then had the text for good.
+Now a run whose node has a horizon [packs every claim that it fetches](../design/dictionaries-of-repeats.md#in-backups), with dictionaries that are made from the folder's own claims.
+Tests: `TestARunBringsNoTextThatHasExpired` and `TestARunThatRepacksKeepsEachBlockAndRenewsItsDictionaryOnce`.
+
+**What is left (1522c).** The text stays on a node for that wait. A folder that saved the claims before they expired keeps it, even after forgetting, so only a new folder is free of it.
+
+Its case is `test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py`.

@@ -71,4 +71,19 @@ The first draft retired all that a node had when its wait ended. By reading, a n
 
 A lab of 200 million claims packs each log again every 4.6 days. We estimate that at a hundredth of a core on average, and it writes the whole log once. It was not measured.
 
+## In backups
+
+Once its node has a horizon, a run stores none of the node's dictionaries. It packs what it fetches with the folder's own, and makes a new one from its first 16 MiB, if it fetches that much. The folder's format is unchanged.
+
+A first run of 150,000 claims, with sentences of this journal as bodies, took 3.9 s of processor time where copying took 0.9 s, and 23.1 MB where that took 21.4. That is one run each, on a busy machine.
+By extrapolation it adds 3% of a core at 80,000 claims a minute, and about a core-hour to a first run of 200 million.
+
+| Weighed | Why not |
+| --- | --- |
+| The node says which dictionaries await retirement | In a busy lab that is nearly all, nearly always. |
+| Refuse those that are dated before the folder | That date is a claim's `at`, which its agent chooses. |
+| Fetch again each section whose dictionary was retired | A folder that never forgets would gain a copy of the lab at each retirement. |
+
+The last would also be needed to rid a folder of claims that it once saved, since a section stays until half of it has expired.
+
 Topic: The store

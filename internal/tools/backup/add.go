@@ -157,6 +157,7 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	}
 	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
 	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
+	r.repacks = start.Horizon != 0
 	r.behind = start.Lost || status.State != client.Ready
 	if err := r.folder.announce(ctx, r.node, s.Lab, r.asOf, false); err != nil {
 		return err

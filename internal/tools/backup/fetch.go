@@ -25,6 +25,8 @@ type fetcher struct {
 	folder   *Folder
 	node     *client.Client
 	progress func(fetched int64)
+	// repacks is set if claims may have expired. The node's dictionaries can have their text, so all claims are then taken as plain.
+	repacks bool
 
 	mu      sync.Mutex
 	fetched int64
@@ -34,6 +36,7 @@ type fetcher struct {
 	packer  *pack.Packer // keeps that one's index in memory
 	sample  []claim.Block
 	sampled int
+	renewed bool // from a full sample
 }
 
 // output has spares apart from the claims, so that no one file's loss takes both copies of a retraction.
@@ -163,18 +166,11 @@ func unpack(reply []byte, dictionary func(pack.DictionaryID) (*pack.Dictionary, 
 	return frames, claims, err
 }
 
-// store makes a section of some frames. It packs only those that came plain.
+// store makes a section of some frames.
 func (f *fetcher) store(frames []pack.Frame, claims []fetchedClaim, w *packWriter) (section, error) {
 	var content []byte
 	var needed []pack.DictionaryID
-	var packer *pack.Packer
-	for _, frame := range frames {
-		if frame.Dictionary == nil {
-			if packer == nil || packer.Dictionary() == nil {
-				packer = f.packerFor(frame.Blocks)
-			}
-			frame = packer.Pack(frame.Blocks)[0] // they fit one frame, as they did
-		}
+	for _, frame := range f.packed(frames) {
 		if id := frame.Dictionary.ID(); !id.IsZero() && !slices.Contains(needed, id) {
 			if err := f.save(frame.Dictionary); err != nil {
 				return section{}, err
@@ -186,6 +182,20 @@ func (f *fetcher) store(frames []pack.Frame, claims []fetchedClaim, w *packWrite
 	s, err := w.add(keysOf(claims), parcel.End(content))
 	s.Dictionaries = needed
 	return s, err
+}
+
+// packed returns frames with the same blocks as some, in the same order, as the folder is to hold them.
+func (f *fetcher) packed(frames []pack.Frame) (packed []pack.Frame) {
+	var packer *pack.Packer
+	for _, frame := range frames {
+		if frame.Dictionary != nil && !f.repacks {
+			packed = append(packed, frame)
+			continue
+		}
+		packer = f.packerFor(frame.Blocks, packer)
+		packed = append(packed, packer.Pack(frame.Blocks)...)
+	}
+	return packed
 }
 
 func (f *fetcher) save(d *pack.Dictionary) error {
@@ -200,16 +210,26 @@ func (f *fetcher) save(d *pack.Dictionary) error {
 	return f.folder.put(dictionaryFile(d.ID()), d.Bytes())
 }
 
-// packerFor returns a new Packer for some plain blocks.
-func (f *fetcher) packerFor(blocks []claim.Block) *pack.Packer {
+// packerFor returns a Packer for some plain blocks: the caller's last, which may be nil, unless the dictionary has changed.
+func (f *fetcher) packerFor(blocks []claim.Block, last *pack.Packer) *pack.Packer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for i := 0; i < len(blocks) && f.packing == nil; i++ {
-		f.sample, f.sampled = append(f.sample, blocks[i]), f.sampled+len(blocks[i].Payload)
-		if f.sampled >= sampleBytes {
-			f.packing, f.sample, f.sampled = pack.Train(f.sample), nil, 0
-		}
+	f.learn(blocks)
+	if last != nil && last.Dictionary() == f.packing {
+		return last
 	}
 	f.packer = pack.NewPacker(f.packing, pack.Thorough)
 	return f.packer
+}
+
+// learn makes a small dictionary if there is none. A run that repacks gets no new ones from the node, so it also makes one of full size. It needs mu.
+func (f *fetcher) learn(blocks []claim.Block) {
+	for i := 0; i < len(blocks) && (f.packing == nil || f.repacks && !f.renewed); i++ {
+		f.sample, f.sampled = append(f.sample, blocks[i]), f.sampled+len(blocks[i].Payload)
+		if f.sampled >= pack.FullSample {
+			f.packing, f.sample, f.sampled, f.renewed = pack.Train(f.sample), nil, 0, true
+		} else if f.packing == nil && f.sampled >= sampleBytes {
+			f.packing, f.sample, f.sampled = pack.Train(f.sample), nil, 0
+		}
+	}
 }
