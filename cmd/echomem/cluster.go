@@ -65,13 +65,14 @@ func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority := identity.NewAuthority()
+	authority, found := identity.NewAuthority(), cluster.Found
 	if f.authority != "" {
+		found = cluster.FoundAgain
 		if authority, err = identity.ReadAuthority(f.authority); err != nil {
 			return nil, err
 		}
 	}
-	lab, err := cluster.Found(f.dir, founders, authority)
+	lab, err := found(f.dir, founders, authority)
 	if err == nil && f.authority != "" {
 		err = lab.AwaitRestore()
 	} else if err == nil && (f.members != "" || f.noFound) {

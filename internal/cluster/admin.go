@@ -84,7 +84,7 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if _, err := registry.Add(records...); err != nil {
 		return Change{}, err
 	}
-	if err := writeBundles(dir, bundles, registry); err != nil {
+	if err := writeBundles(dir, bundles, registry, identity.BundledFile); err != nil {
 		return Change{}, err
 	}
 	change, err := a.sendEndingWith(ctx, records, endingToken(bundles, caller.Node, caller.Agent))

@@ -23,9 +23,17 @@ func Init(dir string, plan Plan) (*Cluster, error) {
 
 // Found makes a lab in dir: the authority's key, a folder for each founder, and
 // the manifest. Founders are on the roster from the start, so that none can
-// mistake itself for the whole lab before it has met the others. Given the
-// authority of a lost lab, the new one accepts the old one's records and blocks.
+// mistake itself for the whole lab before it has met the others.
 func Found(dir string, founders []Member, authority *identity.Authority) (*Cluster, error) {
+	return found(dir, founders, authority, identity.BundledFile)
+}
+
+// FoundAgain is Found with the authority of a lost lab. The new one accepts the old one's records and blocks.
+func FoundAgain(dir string, founders []Member, authority *identity.Authority) (*Cluster, error) {
+	return found(dir, founders, authority, identity.RefoundedFile)
+}
+
+func found(dir string, founders []Member, authority *identity.Authority, recordsFile string) (*Cluster, error) {
 	if !slices.ContainsFunc(founders, func(m Member) bool { return !m.Ephemeral }) {
 		return nil, errors.New("a lab needs at least one node that is permanent")
 	}
@@ -64,7 +72,7 @@ func Found(dir string, founders []Member, authority *identity.Authority) (*Clust
 		return nil, err
 	}
 
-	if err := writeBundles(filepath.Join(dir, NodesDir), bundles, registry); err != nil {
+	if err := writeBundles(filepath.Join(dir, NodesDir), bundles, registry, recordsFile); err != nil {
 		return nil, err
 	}
 	_ = os.Remove(filepath.Join(dir, AuthorityFile+foundedSuffix)) // another key's, if there is one

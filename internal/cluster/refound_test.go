@@ -20,7 +20,7 @@ import (
 func (r *running) foundAgain() *running {
 	founders := must(cluster.Plan{Nodes: 1, AgentsPerNode: 4, Port: reservePorts(r.t, 2)}.Members())
 	authority := must(identity.ReadAuthority(filepath.Join(r.Dir, cluster.AuthorityFile)))
-	return &running{must(cluster.Found(r.t.TempDir(), founders, authority)), r.t, map[string]*cluster.Process{}}
+	return &running{must(cluster.FoundAgain(r.t.TempDir(), founders, authority)), r.t, map[string]*cluster.Process{}}
 }
 
 // loseTo exports the lab, stops it, and restores the export into another.

@@ -40,3 +40,34 @@ func TestANewBundleTakesAwayNoRecord(t *testing.T) {
 		check(fsys)
 	}
 }
+
+func TestTheBundleOfANewFoundingTakesAwayNoRecordOfAFolderThatKeptNone(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	lab.AddAgent("first", "n")
+	fsys, rng := bundle(t, lab), rand.New(rand.NewPCG(1, 2))
+	want := open(t, fsys).View().Issued() + 1
+	check := func(folder disk.FS) {
+		if got := open(t, folder).View().Issued(); got != want {
+			t.Fatalf("it has %d records of %d", got, want)
+		}
+	}
+	again := identity.NewRegistry(lab.Authority.Public())
+	add(t, again, lab.AddAgent("second", "n").Record())
+	content, err := again.Bundled()
+	if err == nil {
+		err = disk.WriteAtomic(fsys, recordsDir+"/"+identity.RefoundedFile, content)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	check(fsys)
+	fsys.SetHook(func(disktest.Op) error { check(fsys.Crash(rng)); return nil })
+	if err := identity.SettleBundle(fsys, recordsDir); err != nil {
+		t.Fatal(err)
+	}
+	fsys.SetHook(nil)
+	check(fsys)
+	if _, err := disk.ReadFile(fsys, recordsDir+"/"+identity.RefoundedFile); err == nil {
+		t.Error("the next such bundle would write over this one")
+	}
+}

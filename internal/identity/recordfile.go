@@ -47,9 +47,9 @@ func (r *Registry) Bundled() ([]byte, error) {
 	return encodeRecordFile(r.authority.Public(), r.View().Records())
 }
 
-// Open loads the registry kept in dir, which must hold a BundledFile.
+// Open loads the registry kept in dir, which must hold a BundledFile or a RefoundedFile.
 func Open(fsys disk.FS, dir string) (*Registry, error) {
-	authority, records, err := readRecordFile(fsys, filepath.Join(dir, BundledFile))
+	authority, records, err := readBundle(fsys, dir)
 	if err != nil {
 		return nil, err
 	}

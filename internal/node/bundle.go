@@ -39,6 +39,11 @@ func (f *folder) setApart(data string, writing bool) (err error) {
 // openRecords opens the folder's records, with any that only the bundle has.
 func (f *folder) openRecords(fsys disk.FS) (*identity.Registry, error) {
 	dir := filepath.Join(f.dir, RecordsDir)
+	if fsys == disk.OS {
+		if err := identity.SettleBundle(fsys, dir); err != nil {
+			return nil, err
+		}
+	}
 	if f.bundle == f.dir || fsys != disk.OS {
 		return identity.Open(fsys, dir)
 	}

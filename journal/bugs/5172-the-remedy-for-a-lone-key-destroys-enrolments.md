@@ -6,7 +6,13 @@ Found by a model that tested the fix of [5064](5064-a-lab-of-one-cannot-rekey-it
 
 **Fix.** A node that stops on its key makes that copy first. `TestANodeThatStopsOnItsKeyKeepsItsBundlesRecordsFirst` shows it.
 
-**What is left.** If the new bundle is copied before this release has been run at all, the old file is gone already. The error and the manual give the command that makes the copy.
-Left to try: give each bundle's records a file name of their own.
+## A folder that this release has never seen
 
-Its case is `test/open/5172-the-remedy-for-a-lone-key-destroys-enrolments.py`.
+If the new bundle was copied before this release had run at all, the old file was gone already.
+
+**Fix.** `cluster init --authority` names its bundles' records `records/refounded`, so a copy writes over nothing. The first start keeps the old file, and then renames the new one to `bundled`. Until then both are read.
+Other bundles keep the old name: those of a rekey have the lab's records, and an earlier release may have to start from them.
+
+**Test.** `TestTheBundleOfANewFoundingTakesAwayNoRecordOfAFolderThatKeptNone`, with a power cut at each step.
+
+**Cost.** An earlier release cannot read such a bundle. It could not start from one before either, since a new founding is at the latest level.
