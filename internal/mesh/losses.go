@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -23,13 +24,33 @@ func (m *Mesh) lacks(id claim.ID) bool {
 	return !held && id.Clock() >= max(m.collector.Reach(), m.collector.Abandoned())
 }
 
+// lastStored is the position in the log that follows the claim that the manifest has noted as stored.
+type lastStored struct {
+	sync.Mutex
+	next uint64
+}
+
+// advance calls note and reports true, if seq is later than any before it.
+func (l *lastStored) advance(seq uint64, note func()) bool {
+	l.Lock()
+	defer l.Unlock()
+	if seq < l.next {
+		return false
+	}
+	l.next = seq + 1
+	note()
+	return true
+}
+
 // noteStored notes the last of some claims that is safe and accepted. A pending one may yet be purged.
+// The note never goes back in the log, since a claim that is sent again may have spread long before those that followed it.
 func (m *Mesh) noteStored(ids []claim.ID, kept []copies.Safety) {
 	for i, id := range slices.Backward(ids) {
 		if kept[i] != copies.Safe {
 			continue
-		} else if accepted, _ := m.store.Has(id); accepted {
-			m.store.Manifest().NoteStored(id, m.lossClock())
+		}
+		seq, accepted, _ := m.store.SeqOf(id)
+		if accepted && m.lastStored.advance(seq, func() { m.store.Manifest().NoteStored(id, m.lossClock()) }) {
 			return
 		}
 	}
@@ -38,6 +59,11 @@ func (m *Mesh) noteStored(ids []claim.ID, kept []copies.Safety) {
 // recallStored has a node whose log may have lost claims look for that one.
 func (m *Mesh) recallStored(assumeReady bool) {
 	noted := m.store.Manifest().Found().Outer.Flushed
+	if noted != nil {
+		if seq, held, _ := m.store.SeqOf(noted.Stored.ID); held {
+			m.lastStored.advance(seq, func() {})
+		}
+	}
 	if assumeReady {
 		m.giveUpLosses()
 	} else if noted != nil && noted.Stored.At != 0 && (m.store.Manifest().Doubt() != nil || m.store.Manifest().Record().Lost) {

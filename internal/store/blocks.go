@@ -34,8 +34,14 @@ func (s *Store) Held(ids []claim.ID) ([]Status, error) {
 
 // Has reports whether a claim is accepted.
 func (s *Store) Has(id claim.ID) (held bool, err error) {
-	err = s.readLedger(func(r ledger.Reader) (err error) { _, held, err = r.SeqOf(&id); return err })
+	_, held, err = s.SeqOf(id)
 	return held, err
+}
+
+// SeqOf is Has, and also returns the claim's position in the log.
+func (s *Store) SeqOf(id claim.ID) (seq uint64, held bool, err error) {
+	err = s.readLedger(func(r ledger.Reader) (err error) { seq, held, err = r.SeqOf(&id); return err })
+	return seq, held, err
 }
 
 // AnyBlocks returns the blocks of those ids that are accepted or pending, in that order. It

@@ -18,4 +18,13 @@ We first held that no program could tell, since a [bookmark](../design/lost-or-e
 
 **Test.** `TestAnExportFailsWhileAClaimThatWasCalledStoredIsMissing`.
 
-**What is left (K6b).** If the publishing machine loses its whole folder, every byte that is left is the same whether or not it confirmed a claim. An earlier claim's loss is also missed if the last one survives, as it does if that was a retry of an old one.
+## A retry of an old claim
+
+That replaced the note with a claim which had long spread. Now the note only moves forward in the node's log, across restarts too. It costs no further look-up, but in a batch of nothing but retries, which has one for each.
+The test is `TestALostClaimIsNoticedThoughAnOlderOneWasSentAgainAfterIt`.
+
+## What is left (K6b)
+
+Take two histories. In one, two machines that are cut off give a 201, and then both lose their whole folders. In the other they give none, and lose them too. Every byte that is left is the same, so an export that failed in the first would fail after any two machines were installed again.
+
+An earlier claim's loss is also missed if the last one survives.
