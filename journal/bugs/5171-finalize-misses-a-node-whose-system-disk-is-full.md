@@ -4,6 +4,11 @@ Found by a model that tested the fix of [5061](5061-finalize-misses-a-full-node-
 
 **Cause.** The node's report speaks only of the store's disk.
 
-**Not fixed yet.** Left to try: have its peers report the level that it gives on their links.
+**Fix.** A node's report names the peers whose Hello gave a lower level than their address record. The roster's health shows those at level 3, unless the reporter is silent or the peer has since reported its level itself.
+The node that went back passes reports on without that list, so a copy that has it replaces one that lacks it.
 
-Its case is `test/open/5171-finalize-misses-a-node-whose-system-disk-is-full.py`.
+To doubt every report that has no level would need no new field. But any node of de97a1f strips the level in passing, so upgraded nodes would hold the lab back. That was not built.
+
+**Test.** `TestPeersReportANodeThatWentBackWithoutAnnouncingIt`.
+
+**Cost.** One optional field, which a sound lab never sends. Such a node is still missed while it is down or cut off.

@@ -7,6 +7,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/release"
 )
 
 // silentAfter is how long a node may go unheard. It leaves room for a reply within the promised 10 s.
@@ -37,6 +38,7 @@ type Node struct {
 	// Full is set if it has no room for publishes, and is not Silent.
 	Full bool
 	// MayHaveGoneBack is set if its disk could not save word of a change of release, and its report does not show its level either.
+	// It is also set if a node that is not Silent reports that it has.
 	MayHaveGoneBack bool
 }
 
@@ -72,6 +74,7 @@ func (t *Table) ownState() (State, string) {
 func (t *Table) Nodes(ready bool) map[string]Node {
 	r, now := t.links.Roster(), t.links.Now()
 	nodes := make(map[string]Node, r.Len())
+	var goneBack []uint64
 	for rank, key := range r.Keys {
 		report := t.reports[key].Report
 		heard, catchingUp := t.config.Clocks.Heard(rank)
@@ -88,8 +91,34 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 			n.State = CatchingUp
 		}
 		nodes[r.Nodes[rank].Name] = n
+		if n.State != Silent {
+			goneBack = append(goneBack, report.GoneBack...)
+		}
+	}
+	for _, key := range goneBack {
+		if rank, listed := slices.BinarySearch(r.Keys, key); listed && t.reports[key].Level == 0 { // or it has been upgraded since
+			n := nodes[r.Nodes[rank].Name]
+			n.MayHaveGoneBack = true
+			nodes[r.Nodes[rank].Name] = n
+		}
 	}
 	return nodes
+}
+
+// goneBack returns this node's wire.Report.GoneBack.
+func (t *Table) goneBack() (keys []uint64) {
+	r := t.links.Roster()
+	for _, l := range t.links.All() {
+		if !l.Open() || l.Hello().Level >= release.Level {
+			continue
+		}
+		key := roster.Key(*l.Peer())
+		if rank, listed := slices.BinarySearch(r.Keys, key); listed && int(l.Hello().Level) < r.Nodes[rank].Level {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // absentWarning says that the lab is near to stopping its reads. Its words do not change with the number, or all nodes would report each change.
