@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
 
-from blocks import REVOCATION, STATEMENTS, VOID, Json, Signer, finding_id, micros, read_record
+from blocks import REVOCATION, STATEMENTS, VOID, Json, Signer, clock, finding_id, micros, read_record
 
 
 class Claim:
@@ -79,7 +79,7 @@ class Reckoning:
     def __init__(self, claims: frozenset[Claim], records: frozenset[str]) -> None:
         self.revoked, self.voids = withdrawals(records)
         self.orphans = [c.id for c in claims if not claims.issuperset(c.parents)]
-        self.members: dict[str, list[Claim]] = defaultdict(list)  # oldest first, as are the findings
+        self.members: dict[str, list[Claim]] = defaultdict(list)  # oldest first
         for c in sorted(claims, key=lambda c: c.id):
             self.members[c.finding].append(c)
         self.withdrawn: set[Claim] = set()
@@ -127,10 +127,11 @@ class Reckoning:
                         until[r.origin] = max(until[r.origin], r.own_time)
         spent: set[tuple[str, str]] = set()
         for c in members:
-            repeated = c.key and (c.origin, c.key) in spent
-            if c.kind in STATEMENTS and (c in gone or c.own_time < until[c.origin] or repeated):
+            if c.kind in STATEMENTS and (c in gone or c.own_time < until[c.origin]):
                 gone.add(c)
                 spent |= {(c.origin, c.key), (c.origin, c.run)}
+            elif c.key and (c.origin, c.key) in spent:  # only a retracted or voided claim spends names
+                gone.add(c)
 
     def _judge_roots(self, members: list[Claim]) -> None:
         owners: dict[str, str] = {}
@@ -159,6 +160,12 @@ class Reckoning:
         for r in sorted((r for r in self.grounds.get(c, ()) if r.run), key=lambda r: self.dates[r].time()):
             dates[r.run].given = dates[r.run].given or self.dates[r].time()
 
+    def _live(self, c: Claim) -> frozenset[Claim]:
+        """Returns the roots on which a claim may stand. An observation need not be sound for that."""
+        return (
+            c.roots if c.kind == "observe" and c not in self.withdrawn else self.grounds.get(c, frozenset())
+        )
+
     def _judge(self, members: list[Claim]) -> tuple[list[Claim], int]:
         """Returns the standing claims and the open count."""
         users: dict[str, set[str]] = defaultdict(set)
@@ -168,14 +175,14 @@ class Reckoning:
             if c.kind not in STATEMENTS or self._is_void(c) or any(r.origin != c.origin for r in c.roots):
                 continue
             self._date(c, dates)
-            live = self.grounds.get(c)
+            live = self._live(c)
             if live and {r.finding for r in live if users[r.run] <= {c.origin}} == {r.finding for r in live}:
                 standing.append(c)
                 for r in live:
                     if r.run:
                         users[r.run].add(c.origin)
         resolved = max((c.at for c in members if c.kind == "resolve" and c not in self.withdrawn), default=0)
-        roots = (r for c in standing for r in self.grounds[c])
+        roots = (r for c in standing for r in self._live(c))
         return standing, len(
             {r.origin for r in roots if (dates[r.run].time() if r.run else r.code_time) > resolved}
         )
@@ -206,7 +213,7 @@ class Reckoning:
                 subjects = frozenset(s for end in pair for s in joined.get(end, [end]))
                 joined |= dict.fromkeys(subjects, subjects)
         groups: dict[object, list[str]] = defaultdict(list)
-        for finding in self.members:
+        for finding in sorted(self.members, key=lambda f: (clock(self.members[f][0].id), f)):
             q = self.said(finding)
             if "same_as" in q or q["subject"] not in joined:
                 groups[finding].append(finding)
