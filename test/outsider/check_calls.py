@@ -122,10 +122,23 @@ class Calls:
     def owed(self, c: Claim, call: Json) -> bool:
         return any(self.history.owes(call, ack) for ack in self.acks[c])
 
+    def left_out(self, e: Json) -> int:
+        """Returns how many nodes `connected` may omit: the refilled, and one of the rebooted.
+
+        It omits none for a fault from before the same node last covered the whole lab.
+        """
+        whole = f"{len(self.history.permanent)}/{len(self.history.permanent)}"
+        earlier = (r for r in self.events["read"] if r["node"] == e["node"] and r["t1"] < e["t0"])
+        settled = max((self.history.synced(r) for r in earlier if r.get("connected") == whole), default=0)
+        refilled = {n for n in self.history.permanent if self.history.lost_disk(n, settled, e["t1"])}
+        rebooted = {n for x in self.events["reboot"] if settled < x["t"] < e["t1"] for n in x["nodes"]}
+        return len(refilled) + bool((rebooted & self.history.permanent) - refilled)
+
     def read(self, e: Json, name: str) -> None:
         connected, roster = map(int, e["connected"].split("/"))
         recent = self.history.synced(e) > e["t0"] - 5.01
-        self.want("coverage", connected >= 0.45 * roster and recent, "an old view:", e)
+        enough = connected >= 0.45 * roster or connected + self.left_out(e) >= 0.45 * roster
+        self.want("coverage", enough and recent, "an old view:", e)
         if "findings" in e["path"]:
             self.finding(e, name)
         elif c := self.history.claims.get(name):
