@@ -72,7 +72,7 @@ class History:
         self.events = events
         lab = events["lab"][0]
         self.scenario = SCENARIOS[lab["scenario"]]
-        self.wrong_clocks = any("clocks" in fault for fault in self.scenario.faults)
+        self.wrong_clocks = self.scenario.wrong_clocks
         self.permanent = set(lab["permanent"])
         self.signers = {s.name: s for s in map(Signer, lab["enrolments"])}
         self.claims: dict[str, Claim] = {}

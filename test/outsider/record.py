@@ -75,7 +75,7 @@ async def lose_all_and_restore(lab: Recorder, faults: Faults, policy: bool) -> N
 
 async def record(name: str, seed: int, seconds: float, folder: Path) -> None:
     scenario = SCENARIOS[name]
-    binary = folder.parent / ("steppable" if "step_clocks" in scenario.faults else "echomem")
+    binary = folder.parent / ("steppable" if scenario.wrong_clocks else "echomem")
     lab = Recorder(folder, make_nodes(scenario, binary, folder / "lab"))
     try:
         enrolments = await prepare(lab, scenario)

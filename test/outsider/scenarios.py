@@ -23,6 +23,10 @@ class Scenario:
     void_every: int = 15  # seconds
     batched: int = 100  # claims a second in batches, beside the single ones
 
+    @property
+    def wrong_clocks(self) -> bool:
+        return any("clocks" in fault for fault in self.faults)
+
 
 SCENARIOS = {
     "power": Scenario((*COMMON, "power_cut", "blackout", "lone_power_cut", "lose_disk", "old_disk")),
