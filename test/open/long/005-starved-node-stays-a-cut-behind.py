@@ -10,6 +10,7 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
 from faults import *
+from simulated import simulate
 
 TEST = """package simulation
 
@@ -28,12 +29,7 @@ func TestASlowMarkerCatchesUp(t *testing.T) {
 
 
 async def main(scratch):
-    package = Path("internal/mesh/simulation").absolute()
-    test, overlay = scratch / "test.txt", scratch / "overlay"
-    test.write_text(TEST.replace("MARKING", "grace / 2" if CONTROL else "2 * grace"))
-    overlay.write_text(json.dumps({"Replace": {str(package / "slowmarker_test.go"): str(test)}}))
-    command = ["go", "test", "-vet=off", "-overlay", overlay, "-run", "TestASlowMarkerCatchesUp", package]
-    ran = subprocess.run(command, capture_output=True, text=True)
+    ran = simulate(scratch, TEST.replace("MARKING", "grace / 2" if CONTROL else "2 * grace"))
     need("not ready within 5m" not in ran.stdout, "it is not ready after five minutes")
     need(ran.returncode == 0, f"harness: {(ran.stdout + ran.stderr)[-200:]!r}")
     return "it is ready"

@@ -10,6 +10,7 @@ import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "lib"))
 from faults import *
+from simulated import simulate
 
 TEST = """package simulation
 
@@ -42,12 +43,7 @@ func TestAllCatchUpAtOnce(t *testing.T) {
 
 
 async def main(scratch):
-    package = Path("internal/mesh/simulation").absolute()
-    test, overlay = scratch / "test.txt", scratch / "overlay"
-    test.write_text(TEST.replace("WAIT", "50" if CONTROL else "200"))
-    overlay.write_text(json.dumps({"Replace": {str(package / "allcatchup_test.go"): str(test)}}))
-    command = ["go", "test", "-vet=off", "-overlay", overlay, "-run", "TestAllCatchUpAtOnce", package]
-    ran = subprocess.run(command, capture_output=True, text=True)
+    ran = simulate(scratch, TEST.replace("WAIT", "50" if CONTROL else "200"))
     need("too many comparisons" not in ran.stdout, "a node makes over 15 comparisons before the lab is ready")
     need(ran.returncode == 0, f"harness: {(ran.stdout + ran.stderr)[-200:]!r}")
     return "the lab is ready after few comparisons"

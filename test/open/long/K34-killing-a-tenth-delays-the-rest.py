@@ -3,7 +3,7 @@
 Steps: 100 nodes on four cores take 500 claims a second. Ten are killed, and started 15 s later. All along, claims are published
   on one survivor and looked for on another.
 Right: 99 in 100 are there within 600 ms.
-Cause: not known. It was seen on 1,000 nodes, and wants a quiet machine. CONTROL=1 kills none.
+Cause: not known. It was seen on 1,000 nodes, and has yet to show on these 100. It wants a quiet machine. CONTROL=1 kills none.
 """
 
 import os, sys
@@ -15,15 +15,18 @@ from faults import *
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
 
 
+async def delay(nodes, after):
+    await asyncio.sleep(after)
+    began, (source, reader) = now(), random.sample(nodes, 2)
+    claim = await say(source, kind="observe", subject=f"probe {began}", verdict="v")
+    while (await reader.call(f"/v1/claims/{claim}"))[0] != 200 and now() < began + 60:
+        await asyncio.sleep(0.02 if now() < began + 1 else 0.5)
+    return now() - began
+
+
 async def delays(nodes, seconds):
-    found, end = [], now() + seconds
-    while (began := now()) < end:
-        source, reader = random.sample(nodes, 2)
-        claim = await say(source, kind="observe", subject=f"probe {began}", verdict="v")
-        while (await reader.call(f"/v1/claims/{claim}"))[0] != 200 and now() < began + 60:
-            await asyncio.sleep(0.02)
-        found.append(now() - began)
-    return found
+    """Ten probes begin each second. If each waited for the last, a long stall would count only once."""
+    return await asyncio.gather(*(delay(nodes, i / 10) for i in range(10 * seconds)))
 
 
 async def main(scratch):
