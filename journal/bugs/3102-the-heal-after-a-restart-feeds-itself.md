@@ -20,6 +20,7 @@ cost. isThrough guards against this only after a split. CONTROL=1 restarts nothi
 An earlier draft ended nearly all the refusals, but a split's heal then received up to 13.7 blocks for each that it gained, and six tests failed. Two narrower rules lost the gain: only after four
 backlogs, or only for claims under 5 s old.
 
-Left to try, on idle cores: with that rule, keep a node established when its watermarks stop with no heal known, and search only for a large backlog.
+On cores of their own, neither that rule nor the draft made the case hold. Traces then showed [two more loops](../design/what-keeps-a-heal-going.md): pulls that are put off and begin again, and tree links
+that give up on late claims. Six further rules were tried, and none was kept. That entry says what is left to try.
 
 Its case is `test/open/long/3102-the-heal-after-a-restart-feeds-itself.py`.

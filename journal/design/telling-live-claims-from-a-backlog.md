@@ -38,6 +38,6 @@ The logs did show a third loop. The start of 40 processes stops watermarks befor
 ## Why it was not kept
 
 It added a flag each to `Fetch` and `Supply`, and made neither case hold. With it `TestHeal/tree` also failed once on starved cores, at 1.62 times the missing bytes, and `ANodeThatHasItsBacklogSeeksNoMorePeers` failed on seed 4.
-Both fail now and then without it, so we do not know that it was to blame. It deserves a run on idle cores.
+Both fail now and then without it, so we do not know that it was to blame. [On cores of its own](what-keeps-a-heal-going.md) it did no better.
 
 Topic: Repair and readiness
