@@ -39,4 +39,19 @@ Two fixes were undone. The test of a voided flood went with one, and half of `Te
 | `POST /v1/backup/runs` is open to readers | So are a backup's other routes. |
 | A starved backlog's line in `rules.jsonl`, the simulation's shared link, the wire's examples, the largest note, an earlier release's watch position and `outdateIndex` | They follow the code, and assert the same. |
 
+## From 7c23a653 to 0b6ff603
+
+Another model that wrote none of them read these later changes, and ran none. No test that CI heeds was loosened.
+[Its own changes to `test/outsider`](tracing-the-outsiders-alarms.md) are not reviewed here.
+
+| Change | Verdict |
+| --- | --- |
+| 5152's case has 15 rounds for 12, a pause, and five last claims | **Objection.** The assertion is the same, and the pause has a stated cause. But more of the store now expires, and no run at the old size with the pause is recorded. [Its entry](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md) also has a run in which the node stayed short of room, and nothing mends that. |
+| 4190's case judges every answer during the return | Stricter, with an **objection**: it passes if no read gets 200, where it used to need one. |
+| 5172's case no longer starts the node to read its error | It asserts the same of what is still open. The part that was fixed has a Go test, which checks that the records are kept, but not the count afterwards. |
+| 5001's case gave way to `TestNewContentUnderASpentKeyIsStoredAndWithdrawn` | As strict about the loss. It does not go on to void the retraction, as the case did. |
+| `test/outsider` takes no claim that was always refused as the cause of a 410 | Stricter. |
+| K34's case begins ten probes a second | The limits are the same, and a stall now counts in full. |
+| `foundAgain` calls `FoundAgain`, the wire's example has a new field, `openAndReclaim` is in two, and the cases of 005 and 2060 share a helper | They assert the same. |
+
 Topic: Reviews and whole-lab checks

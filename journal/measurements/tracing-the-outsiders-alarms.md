@@ -16,7 +16,7 @@ So it ran four denser labs, with more keys, runs, retractions, backdated derivat
 The checker now adds to `connected` only the nodes that lost a disk, and one that rebooted, since the answering node last covered the whole lab.
 It dates damage by when that was done. Damage that a node finds later can therefore still give a false alarm. Three labs with damage gave none, so the alarm in `damage` was not seen again.
 
-**`everything` had never had wrong clocks.** It ran the unchanged build, which ignores the steps, and yet the checker allowed for them. It now runs the build whose clock can be stepped. It has not been run so with all its seven nodes.
+**`everything` had never had wrong clocks.** It ran the unchanged build, which ignores the steps, and yet the checker allowed for them. It now runs the build whose clock can be stepped. One run with five permanent nodes and no ephemeral one raised no alarm, nor did one of `clocks`. It has not been run so with all its seven nodes.
 
 None of [the smallest tightenings](the-loose-checks-read-again.md) was made, and the doctoring of records was not run after these changes.
 
