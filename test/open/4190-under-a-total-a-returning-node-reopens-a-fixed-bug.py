@@ -45,6 +45,8 @@ async def main(scratch: Path) -> str:
                 found |= {(f["count"], f["open_count"]) for f in answer["findings"]}
             await asyncio.sleep(0.005)
         await back
+        answer = await a.get("/v1/findings?subject=bug")
+        found |= {(f["count"], f["open_count"]) for f in answer["findings"]}
         figure = f"the fixed bug's count and open_count were {sorted(found)}"
         need(all(still_open == 0 for _, still_open in found), figure)
     return figure
