@@ -17,3 +17,6 @@ releases.
 
 The first draft went by the whole roster, as `finalize` does. One dead machine then stopped a restore, which `TestAReleasedExportKeepsItsVoidsAndWithholdings` showed.
 So a node of the last release that is down for the restore, and returns without an upgrade, can still page what it then pulls. That release does so in a lab of its own too.
+
+**An attempt (4158b).** It is that release's own code which pages, so all that an upgraded node can do is keep the claims from it. We built nodes that drop each link to it once they know of a restore.
+In the case the lab had not agreed 60 s after the heal. No time ends word of a restore, so no node of such a lab could go back a release either. It was not kept.

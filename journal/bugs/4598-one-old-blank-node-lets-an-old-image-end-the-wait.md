@@ -18,4 +18,6 @@ To tell it no watermarks at all, as 0.3.0 is told none, was not built: no `found
 
 **What is left.** If the machine on the old image runs de97a1f itself, it admits itself by that release's rule, and the others then trust it.
 
+**An attempt.** We built blank nodes that tell de97a1f no watermarks until the disks that they have met make up for a loss. The case's lab then never started: `found` went through its node of de97a1f, and the lab was not ready 60 s later. It was not kept.
+
 Its case is `test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py`.

@@ -26,3 +26,16 @@ Only the claim's node knew of it, and [the run's](4653-a-backup-during-a-split-e
 The tests are `TestABackdatedClaimStaysForEachFolderWhileAnyNodeHeardOfItsRun` and `TestEveryNodeSavesItsHeadFromWhenARunOfABackupBegan`.
 
 **What is left (K7b).** The claim is missed if every node has its disk replaced between the claim and the next cut.
+
+## An attempt at that
+
+We built word of a run that also carries up to eight spans: the dates of the claims that were published after it, and dated before it. Nodes merge them, save them, and spare them at a cut. The case then held.
+But a heartbeat must be bounded, and an import's dates are scattered. Three nodes took 50 backdated claims, ten minutes apart, between 50 that the backup had. Each disk was then replaced.
+
+| Beyond eight spans | Unsaved claims lost | Saved claims that did not expire |
+| --- | --- | --- |
+| No spans, as now | 50 | 0 |
+| The oldest are kept | 42 | 0 |
+| The nearest are joined | 0 | 42 |
+
+The first does not fix it. The second lets a few scattered claims hold up nearly all expiry until the next run, which with daily runs is a day's claims on every disk. Both add work to each publish. Neither was kept.
