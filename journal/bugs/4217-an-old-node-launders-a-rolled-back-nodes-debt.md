@@ -25,6 +25,8 @@ With one node of five dead, one rolled back and one rebooted, too few were left 
 
 `connected` is a number, and today's rule leaves out only the one rebooted machine that has most nodes. So where hiding all would take the majority, just that machine is hidden, and the earlier release gets the same number. The same test has this.
 
-If even that would take its majority, as when more nodes die after the reboot, it counts them all until it is upgraded. To hide one then would stop its reads.
+If even that would take its majority, as when more nodes die after the reboot, it counts them all until it is upgraded.
+
+**An attempt (4217c).** We built nodes that hide that machine all the same. In the case the wrong answer ended, but the node of de97a1f then gave 503, with three nodes of five running. It was not kept.
 
 Its case is `test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py`.
