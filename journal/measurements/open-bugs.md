@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 92 open bugs, worst kind first, and 88 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 93 open bugs, worst kind first, and 90 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -14,10 +14,9 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | [4210b](../../test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py) |
 | Loss | [K6b](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two machines of three lose their stores and their manifests, an export to a new name succeeds without a claim that only they held. | [K6b](../../test/open/K6b-an-export-succeeds-after-two-machines-are-lost.py) |
 | Loss | [K7b](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if every node's disk is replaced meanwhile. | [K7b](../../test/open/K7b-a-backdated-claim-is-missed-once-every-disk-is-replaced.py) |
-| Loss | [5172](../bugs/5172-the-remedy-for-a-lone-key-destroys-enrolments.md) | A lab of one that follows the remedy in the error for a damaged node.key loses every old finding's count, if this release has never started there. | [5172](../../test/open/5172-the-remedy-for-a-lone-key-destroys-enrolments.py) |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
-| Hole | [1522b](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared goes into a backup folder's dictionary, though they expired before its first run. | [1522b](../../test/open/1522b-a-backup-folder-keeps-expired-text.py) |
+| Hole | [1522c](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a backup folder's dictionary after they have expired and their snapshot is forgotten. | [1522c](../../test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py) |
 | Wrong answer | [3005](../bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md) | A crash in or beneath a C++ lambda that a library calls becomes another finding when a line is added above it. | [3005](../../test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
@@ -30,7 +29,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A machine that resumes with its clocks unmoved gives 404 at full `connected` for a claim that was stored in its pause. | [309](../../test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py) |
 | Wrong answer | [K12](../bugs/K12-a-copy-of-an-expired-report-counts.md) | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
 | Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | [1200](../../test/open/1200-excerpts-of-one-process-count-twice.py) |
-| Wrong answer | K13 | A lab that has not run `upgrade finalize` keeps the wrong counts of the release that made it. | [K13](../../test/open/K13-a-lab-that-is-not-finalized-keeps-old-counts.py) |
+| Wrong answer | [K13](../bugs/K13-a-lab-that-is-not-finalized-keeps-old-counts.md) | A lab that has not run `upgrade finalize` keeps the wrong counts of the release that made it. | [K13](../../test/open/K13-a-lab-that-is-not-finalized-keeps-old-counts.py) |
 | Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | [755](../../test/open/755-a-replaced-module-splits-one-crash.py) |
 | Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
 | Wrong answer | [824](../bugs/824-second-report-of-an-old-run-reopens.md) | A second file of an old `--run` reopens a resolved finding, and pages a regression that is none. | [824](../../test/open/824-a-second-file-of-an-old-run-reopens-a-bug.py) |
@@ -46,14 +45,13 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | [4245b](../../test/open/4245b-an-old-commands-copy-of-a-renamed-panic-counts.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
 | Wrong answer | [5097](../bugs/5097-a-fast-resolve-hides-a-conclusion.md) | A resolve from a fast clock still hides a conclusion from a new crash. | [5097](../../test/open/5097-a-fast-resolve-hides-a-conclusion.py) |
-| Wrong answer | [5151](../bugs/5151-a-batchs-moved-resolve-hides-its-later-regression.md) | After a resolve from a fast clock, a batch's or file's own resolve hides the regression that follows it there. | [5151](../../test/open/5151-a-batchs-moved-resolve-hides-its-later-regression.py) |
 | Wrong answer | [5092b](../bugs/5092-a-slow-clock-reopens-a-bug-for-old-code.md) | In a lab of two hosts, a crash of code from before the fix reopens the bug on the one whose clock is 20 s slow. | [5092b](../../test/open/5092b-the-slow-host-of-two-reopens-a-bug-for-old-code.py) |
-| Wrong answer | [5150](../bugs/5150-a-date-just-before-an-ongoing-void-escapes-it.md) | A claim that is dated just before an ongoing void, and published within it, is neither refused nor voided. | [5150](../../test/open/5150-a-date-just-before-an-ongoing-void-escapes-it.py) |
 | Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
 | Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
-| Wrong answer | [5190](../bugs/5190-a-repeat-of-a-later-retracted-claim-is-published-again.md) | A repeat of a retracted claim is published again, unless that claim was the first with its key. It can then reopen a fixed bug. | [5190](../../test/open/5190-a-repeat-of-a-later-retracted-claim-is-published-again.py) |
 | Wrong answer | [5191](../bugs/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md) | A claim that its key has withdrawn counts again when its run is imported. | [5191](../../test/open/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.py) |
+| Wrong answer | [5500](../bugs/5500-a-retraction-of-anothers-claim-gets-201.md) | A retraction of another agent's claim gets 201 if that claim arrives in the middle of the call. | [5500](../../test/open/5500-a-retraction-of-anothers-claim-gets-201.py) |
+| Wrong answer | [5560](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An unchanged JSON Lines file that is imported again while its node refills is dated anew: its resolve closes a regression, and its sighting reopens a fixed bug. | [5560](../../test/open/5560-an-import-on-a-refilling-node-resolves-again.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
@@ -75,31 +73,34 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [K27](../bugs/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.md) | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | [K27](../../test/open/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.py) |
 | Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | [1303](../../test/open/long/1303-a-node-that-falls-far-behind-fills-its-disk.py) |
 | Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | [1771](../../test/open/long/1771-a-cut-stalls-on-busy-cores.py) |
-| Hang or refusal | K30 | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
+| Hang or refusal | [K30](../bugs/K30-a-batch-has-no-time-limit.md) | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
 | Hang or refusal | [508](../bugs/508-long-split.md) | The brief's own ten-minute split took 138 s to heal on 1,000 nodes with a quarter of a core each, against 60. Before 0.3.0, 800 nodes with half a core took 57 s, and heals have since become slower. | [508](../../test/open/long/508-long-split.py) |
 | Hang or refusal | [K32](../bugs/K32-a-cut-during-a-burst-stops-reads.md) | With no fault, a cut during a burst took up to 770 of 1,000 nodes out of service, refused 1,207 reads and delayed claims by 14.5 s, though `docs/expiry.md` says that reads go on. | [K32](../../test/open/long/K32-a-cut-during-a-burst-stops-reads.py) |
 | Hang or refusal | [509](../bugs/509-heal-while-collecting.md) | 160 nodes on two cores had 132 digests 63 s after a split of 50 s, and all refused reads. | [509](../../test/open/long/509-heal-while-collecting.py) |
 | Hang or refusal | [2061](../bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md) | A slow disk at the first root made sound nodes stop being ready 51 times, with 7,000 answers of 429 and a p99 of 17 s. The cause is unknown. | [2061](../../test/open/long/2061-a-slow-root-slows-a-crowded-lab.py) |
-| Hang or refusal | K34 | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | [K34](../../test/open/long/K34-killing-a-tenth-delays-the-rest.py) |
+| Hang or refusal | [K34](../bugs/K34-killing-a-tenth-delays-the-rest.md) | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | [K34](../../test/open/long/K34-killing-a-tenth-delays-the-rest.py) |
 | Hang or refusal | K35 | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | [K35](../../test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py) |
-| Hang or refusal | K36 | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
+| Hang or refusal | [K36](../bugs/K36-replacing-a-crowded-fleet-refuses-reads.md) | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
 | Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
 | Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
-| Hang or refusal | [5152](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md) | A full node still gives 507 after seven tenths of its claims have expired, and drops no more. It shows only in some runs. | [5152](../../test/open/long/5152-a-full-node-stays-full-if-its-commit-does-not-fit.py) |
-| Hang or refusal | [5171](../bugs/5171-finalize-misses-a-node-whose-system-disk-is-full.md) | `upgrade finalize` goes ahead beside a ready node of the last release, if its folder's disk is full and its data/ is on another. The node then stops. | [5171](../../test/open/5171-finalize-misses-a-node-whose-system-disk-is-full.py) |
 | Hang or refusal | [K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md) | A retry from before its node's refill gets 410, if the claim went with the disk and its agent has since said the opposite. | [K47b](../../test/open/K47b-a-retry-from-before-a-refill-is-refused.py) |
 | Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
+| Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
+| Hang or refusal | [5533](../bugs/5533-going-back-and-forward-makes-backups-fail.md) | Going back to de97a1f for a moment, and upgrading again, makes every later backup fail under a policy, with nothing lost. | [5533](../../test/open/5533-going-back-and-forward-makes-backups-fail.py) |
+| Hang or refusal | [5530](../bugs/5530-abandon-leaves-a-lost-lab-without-reads.md) | In a lab that has lost every disk, `restore --abandon` exits 0, and the lab still answers no reads | [5530](../../test/open/5530-abandon-leaves-a-lost-lab-without-reads.py) |
+| Hang or refusal | [5532](../bugs/5532-exports-fail-after-a-restore-through-an-old-node.md) | After a half-upgraded lab is restored through a node of de97a1f, exports fail, also once the upgrade is done | [5532](../../test/open/5532-exports-fail-after-a-restore-through-an-old-node.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
-| Other | K33 | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
+| Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
 | Other | [006](../bugs/006-heal-and-overload-got-worse.md), [1120](../bugs/1120-a-crowded-lab-stores-half-in-an-overload.md) | A crowded lab at ten times its capacity stores 64 to 91% of it, and refuses some quiet publishes. In 006's case it stores about half of what 0.2.0 did. | [006](../../test/open/long/006-heal-and-overload-are-worse-than-the-release.py), [1120](../../test/open/long/1120-a-crowded-lab-stores-half-in-an-overload.py) |
-| Other | K37 | An overload can refuse reads at its onset or in batches, and a node that falls behind stays behind until the load falls. | None |
+| Other | [K37](../bugs/K37-the-onset-of-an-overload-refuses-reads.md) | An overload can refuse reads at its onset or in batches, and a node that falls behind stays behind until the load falls. | [K37](../../test/open/long/K37-the-onset-of-an-overload-refuses-reads.py) |
 | Other | [1121](../bugs/1121-a-quiet-publish-waits-on-full-cores.md) | Where a flood fills every core, a quiet publish takes 0.6 s at p99, and a chain 4 s. | [1121](../../test/open/long/1121-a-quiet-publish-waits-on-full-cores.py) |
 | Other | [1034](../bugs/1034-years-of-records.md) | Records are never dropped, and each change costs time in proportion to them: 110 ms at 208,000, with about 1 KB of memory each. Each new ephemeral machine adds one. | [1034](../../test/open/1034-records-are-never-dropped.py) |
 | Other | [1944](../bugs/1944-some-scenarios-fail-on-a-few-seeds.md), [818](../bugs/818-overload-tests-fail-on-some-seeds.md) | `ALabWhoseQueuesAreInItsSockets` fails on about one seed in 30, and the overload scenarios on a few in 100. | [1944](../../test/open/long/1944-some-scenarios-fail-on-a-few-seeds.py), [818](../../test/open/long/818-overload-tests-fail-on-some-seeds.py) |
-| Other | K43 | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | [K43](../../test/open/long/K43-a-starved-heal-receives-too-many-bytes.py) |
+| Other | [K43](../bugs/K43-a-starved-heal-receives-too-many-bytes.md) | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | [K43](../../test/open/long/K43-a-starved-heal-receives-too-many-bytes.py) |
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
 | Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | [4924](../../test/open/long/4924-conclusions-are-slower-to-evaluate.py) |
+| Other | [5531](../bugs/5531-a-lone-nodes-rekey-overwrites-its-settings.md) | The remedy for the lost key of a lone node overwrites its settings.toml, in silence | [5531](../../test/open/5531-a-lone-nodes-rekey-overwrites-its-settings.py) |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
 | Test | [5402](../bugs/5402-two-stages-of-ci-starve-each-other.md) | `TestExpiryThroughAllFaults` and `TestAvailability` fail if other work shares CI's machine. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
@@ -184,3 +185,7 @@ These come from those who tested the fixes:
 - `keepIfClosed` depends on young claims, so nodes that mark at different moments may keep different resolves.
 - `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
 - `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. 3f450bef then took random names out of an order, and 300 runs have since given one trace.
+- [5152](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md)'s node stayed short of room in one run of eight after its fix. The case of 4186, which was fixed, gave 507 in one run on busy cores. That was not traced.
+- 5560 may show with no fault on a new ephemeral node. A line with its own `line` may resolve again at each import.
+- After a lost lab is restored from an export, backups into its old folder call expired claims lost.
+- A batch's moved resolves are kept by date, not by finding, so one finding's may become another's `after_resolve`.

@@ -20,4 +20,6 @@ It dates damage by when that was done. Damage that a node finds later can theref
 
 None of [the smallest tightenings](the-loose-checks-read-again.md) was made, and the doctoring of records was not run after these changes.
 
+Another model read these changes, and found each allowed by the manual. The rule for `connected` is looser than before: it credits a refilled or rebooted node even if that node is down. Checking `reached` would close the gap.
+
 Topic: Reviews and whole-lab checks
