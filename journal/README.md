@@ -143,6 +143,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Standing back](design/standing-back.md)
 - [Telling live claims from a backlog (not kept)](design/telling-live-claims-from-a-backlog.md)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
+- [What keeps a heal going (nothing kept)](design/what-keeps-a-heal-going.md)
 - [Where a heal's time goes](design/where-a-heals-time-goes.md)
 
 ### Running a lab
@@ -290,6 +291,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [On real machines](measurements/real-machines.md)
 - [A review of the tests that changed after 48e8207f](measurements/review-of-tests-changed-for-recorded-facts.md)
 - [The loose checks, read again](measurements/the-loose-checks-read-again.md)
+- [Tracing the outsider's alarms](measurements/tracing-the-outsiders-alarms.md)
 
 ### Spreading claims
 
@@ -316,16 +318,23 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3352b. A resolve dated by its fix hides that fix](bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md)
 - [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
 - [K12. A copy of an expired report counts](bugs/K12-a-copy-of-an-expired-report-counts.md)
+- [K13. A lab that is not finalized keeps old counts](bugs/K13-a-lab-that-is-not-finalized-keeps-old-counts.md)
 - [K14. The copy of a report with a malformed address counted again](bugs/K14-a-report-with-a-malformed-address-counts-again.md)
 - [K15. A wrong clock that nobody outvotes](bugs/K15-a-wrong-clock-that-nobody-outvotes.md)
 - [K2. A loss stops failing backups once the horizon passes it](bugs/K2-a-loss-stops-failing-backups.md)
 - [K27. A full node of 0.3.0 stops an upgraded node's reads](bugs/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.md)
 - [K3. The two roots hold each other's second copies](bugs/K3-the-roots-hold-each-others-copies.md)
+- [K30. A batch has no time limit](bugs/K30-a-batch-has-no-time-limit.md)
 - [K32. A cut during a burst stops reads](bugs/K32-a-cut-during-a-burst-stops-reads.md)
+- [K33. 200 million claims were never run](bugs/K33-200-million-claims-were-never-run.md)
+- [K34. Killing a tenth of a lab delays the rest (open)](bugs/K34-killing-a-tenth-delays-the-rest.md)
+- [K36. Replacing a crowded fleet refuses reads (open)](bugs/K36-replacing-a-crowded-fleet-refuses-reads.md)
+- [K37. The onset of an overload refuses reads (open)](bugs/K37-the-onset-of-an-overload-refuses-reads.md)
 - [K38. A drop ends an export or a paged list](bugs/K38-a-drop-ends-an-export-or-a-list.md)
 - [K4. Drops go on during a restore](bugs/K4-drops-go-on-during-a-restore.md)
 - [K40. Pages that queued got `too-slow`](bugs/K40-pages-that-queued-got-too-slow.md)
 - [K42. A test started labs until it won a race](bugs/K42-a-test-started-labs-until-it-won-a-race.md)
+- [K43. A starved heal receives too many bytes (open)](bugs/K43-a-starved-heal-receives-too-many-bytes.md)
 - [K47b. A refilled node refuses an overtaken retry](bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)
 - [K5. A side that is cut off drops by a policy that was loosened](bugs/K5-a-side-that-is-cut-off-drops-by-a-policy-that-was-loosened.md)
 - [K58. An audit missed claims that went and came back](bugs/K58-an-audit-missed-claims-that-went-and-came-back.md)
@@ -1289,6 +1298,13 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
 - [5401. A foreign event id could fit a gap in the log](bugs/5401-a-foreign-event-id-fitted-a-gap.md)
 - [5402. Two stages of CI starve each other on a busy machine](bugs/5402-two-stages-of-ci-starve-each-other.md)
+- [5500. A retraction of another's claim gets 201](bugs/5500-a-retraction-of-anothers-claim-gets-201.md)
+- [5530. `restore --abandon` leaves a lost lab without reads](bugs/5530-abandon-leaves-a-lost-lab-without-reads.md)
+- [5531. The remedy for a lone node's key overwrites its settings](bugs/5531-a-lone-nodes-rekey-overwrites-its-settings.md)
+- [5532. Exports fail after a restore through a node of de97a1f](bugs/5532-exports-fail-after-a-restore-through-an-old-node.md)
+- [5533. Going back a release and forward again makes backups fail](bugs/5533-going-back-and-forward-makes-backups-fail.md)
+- [5560. An import on a refilling node resolves again](bugs/5560-an-import-on-a-refilling-node-resolves-again.md)
+- [5880. A pending retraction in another finding refuses a retry](bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md)
 
 ### Reviews and whole-lab checks
 
