@@ -72,12 +72,16 @@ func (t *Table) Owes() bool { return t.owes }
 // owedSince is the moment as of which this node must hold the others' logs. One that has left may have handed its copy to any.
 func (t *Table) owedSince() time.Duration { return max(t.lostAt, t.leftAt) }
 
-// stillOwes returns what owes and mayOwe are once the node is admitted, and so knows the roster.
-func (t *Table) stillOwes() (owes, mayOwe bool) {
-	if (t.owes || t.mayOwe) && t.inSyncSince(t.owedSince()) {
-		return false, false
+// paidUp reports whether the node owes or may owe, and has since been in sync with all the others. That shows nothing
+// until it is admitted, and so knows the roster.
+func (t *Table) paidUp() bool { return (t.owes || t.mayOwe) && t.inSyncSince(t.owedSince()) }
+
+// Settle ends what is paidUp, once the disk has a record of that. Otherwise a crash would bring it back.
+func (t *Table) Settle() {
+	if t.paidUp() {
+		t.owes, t.mayOwe = false, false
+		t.change()
 	}
-	return t.owes, t.mayOwe
 }
 
 // Owed names the nodes that this one has yet to be in sync with, if it Owes.
