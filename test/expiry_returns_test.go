@@ -232,6 +232,7 @@ func TestAHolderThatComesBackLastKeepsAPendingClaimsCopy(t *testing.T) {
 	old := home.publish(dated(observation("old"), 100*time.Hour))
 	home.publish(observation("young"))
 	waiting := home.publishAs(httpapi.Pending, dated(derivation("waiting", oldID(101*time.Hour, 1)), 99*time.Hour))
+	awaitWhole(l)
 	var holders, others []int
 	for node := range 6 {
 		if codeOf(t, l, node, waiting.ID) == http.StatusAccepted {
@@ -239,6 +240,13 @@ func TestAHolderThatComesBackLastKeepsAPendingClaimsCopy(t *testing.T) {
 		} else {
 			others = append(others, node)
 		}
+	}
+	// A slow reply prompts another copy, so there may be any number. Those that hold none must be a majority.
+	if short := len(holders) + 2 - len(others); short > 0 {
+		added := l.Enrol(short)
+		l.Start(added...)
+		awaitWhole(l)
+		others = append(others, added...)
 	}
 	l.Kill(append(holders, 6)...)
 	l.Wipe(6)
