@@ -1,7 +1,10 @@
-# 5500. A retraction of another's claim gets 201
+# 5500. A retraction of another agent's claim got 201
 
-Found by a model that recorded clients' requests under faults. If the other agent's claim arrives in the middle of the call, the retraction gets 201 where it should be refused.
+Found by a model that tested from outside. It took `missing=refuse`, and a parent that reached the node during the call: 1 or 2 calls in 100. The retraction withdrew nothing.
 
-**Not fixed yet.** A fix in `internal/publish` was built, with a test that fails without it. It came too late for anyone to try to break it, and is on the branch `fix/counts`.
+**Cause.** An unknown parent passed the check at signing, and the store, which refuses what would wait, had it by then.
 
-Its case in `test/open` has the steps and the cause.
+**Fix.** Such a request is refused with 409 if the parent was unknown at signing, unless it is later in the same batch or may have expired.
+Without `missing=refuse` the same retraction is taken as before, as it would be with 202 a moment earlier.
+
+**Test.** `TestARetractionThatMayNotWaitIsRefusedIfItsParentComesTooLateToBeJudged`.
