@@ -46,6 +46,6 @@ and so would the rest of an import that was killed. Hence the lines after the la
 **Cost.** Such a block is 18 to 26 bytes longer, and de97a1f cannot read it, in a proof or a backup either. A first import looks up each retraction and resolve, and about 12 other lines in 4,000.
 Matching by likeness stays, for claims from below level 4.
 
-**What is left.** Expired lines after the last held one of their 4,000 are new. So is a file on a node that lacks its claims. Where an agent has over 1,000 claims in a finding, only those since a minute before the file's date are read.
+**What is left.** Expired lines after the last held one of their 4,000 are new. A node that may lack a file's claims [is waited for](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md). Where an agent has over 1,000 claims in a finding, only those since a minute before the file's date are read.
 
 Topic: Importers, agents and the page

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/tools/importer"
+)
+
+type refillingMesh struct {
+	*fakeMesh
+	refilled atomic.Bool
+}
+
+func (m *refillingMesh) Status() mesh.Status {
+	status := m.fakeMesh.Status()
+	status.Doubted = !m.refilled.Load()
+	return status
+}
+
+func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
+	write := func(changed time.Time, lines ...string) string {
+		path := filepath.Join(t.TempDir(), "lines.jsonl")
+		equal(t, "the write", os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600), nil)
+		equal(t, "the dating", os.Chtimes(path, changed, changed), nil)
+		return path
+	}
+	raised := func(n *testNode) *testNode {
+		must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(identity.CountingLevel))))
+		return n
+	}
+	n := raised(newTestNode(t))
+	regressed := n.publish(n.ann, observe("regressed", "v"))
+	old := write(time.Now().Add(-time.Minute), toJSON(observe("fixed", "v")), toJSON(client.Request{Kind: client.Resolve, Parents: []string{regressed.ID}}))
+	n.importFile(old)
+	fixed := n.publish(n.bob, observe("fixed", "v"))
+	n.publish(n.bob, client.Request{Kind: client.Resolve, Parents: []string{fixed.ID}})
+	n.publish(n.bob, observe("regressed", "v"))
+
+	wiped := raised(n.restartOn(disktest.New()))
+	peers, waits := &refillingMesh{fakeMesh: wiped.mesh}, 0
+	wiped.server.Mesh = peers
+	im := importer.Import{OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, OnWait: func(string) {
+		waits++
+		wiped.importText(strings.Join(n.exportLines(), "\n"))
+		peers.refilled.Store(true)
+	}}
+	take := func(path string) {
+		file := must(os.Open(path))
+		defer func() { _ = file.Close() }()
+		equal(t, "the import's error", im.Publish(t.Context(), wiped.ann, must(importer.Open(path, file, importer.Options{}))), nil)
+	}
+	take(write(time.Now(), toJSON(observe("new", "v"))))
+	equal(t, "the waits for a new file", waits, 0)
+	take(old)
+	equal(t, "the waits for an old one", waits, 1)
+	equal(t, "the fixed bug's open count", must(wiped.ann.Finding(t.Context(), fixed.Finding)).OpenCount, 0)
+	equal(t, "the regression's", must(wiped.ann.Finding(t.Context(), regressed.Finding)).OpenCount, 1)
+}
