@@ -50,7 +50,7 @@ type Request struct {
 	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join. In a resolve, in place of parents. One that the node does not hold is a 404."`
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
-	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is withdrawn, so is this one."`
+	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is retracted or voided, this one is withdrawn."`
 	Line       string     `json:"line,omitempty" doc:"Any kind but a relay, up to 256 bytes: which line of which file this is. An import gives it, to know what it has published before. It changes no count. It needs feature level 4."`
 	Method     string     `json:"method,omitempty" doc:"Observations and derivations: the tool or model behind it. Up to 128 bytes once trimmed, lower-cased and put in NFC. It changes no count. It needs feature level 3."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`

@@ -58,3 +58,21 @@ func TestARepeatOfAnyRetractedClaimOfAKeyGetsThatClaim(t *testing.T) {
 		}
 	})
 }
+
+func TestAnImportOfAClaimThatItsKeyWithdrewGetsThatClaim(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		keyed := sighting
+		keyed.Key = claim.DigestOf("crash-17")
+		n.say(n.ann, in(0, retractionOf(n.say(n.ann, in(0, keyed)))))
+		keyed.Run = "job-2"
+		second := n.say(n.ann, in(0, keyed))
+		line := keyed
+		if line.Key = claim.DigestOf(line.Run); n.say(n.ann, in(0, line)) != second {
+			t.Error("a repeat is another claim")
+		}
+		n.want("after a repeat", 0, 0)
+		line.Body = "another crash of that job"
+		n.say(n.ann, in(0, line))
+		n.want("after news", 1, 1)
+	})
+}

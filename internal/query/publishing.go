@@ -106,10 +106,20 @@ const mostCompared = 256
 
 // WithdrawnLike is Withdrawn for any such claim that passes a test, among the mostCompared that came last.
 func (q *Queries) WithdrawnLike(origin string, id claim.FindingID, key claim.Digest, like func(*ledger.Held) bool) (held ledger.Held, found bool, err error) {
+	return q.lastBearer(origin, id, key, like, (*withdrawals).spends)
+}
+
+// lastBearer returns the last of an origin's claims with a name that is withdrawn in some way, and passes a test.
+func (q *Queries) lastBearer(
+	origin string, id claim.FindingID, name claim.Digest, like func(*ledger.Held) bool, withdrawn func(*withdrawals, *counting.Claim, *error) bool,
+) (held ledger.Held, found bool, err error) {
 	err = q.withWithdrawals(origin, id, func(w *withdrawals) error {
-		bearers, err := w.bearersOf(w.in, key)
+		if !w.maySpend() {
+			return nil
+		}
+		bearers, err := w.bearersOf(w.in, name)
 		for i, left := len(bearers)-1, mostCompared; i >= 0 && left > 0 && !found && err == nil; i-- {
-			if c := &bearers[i]; c.Seq < w.end && w.isOwn(c) && w.spends(c, &err) {
+			if c := &bearers[i]; c.Seq < w.end && w.isOwn(c) && withdrawn(w, c, &err) {
 				held, err = w.Load(c.Seq)
 				found, left = err == nil && like(&held), left-1
 			}
@@ -117,6 +127,21 @@ func (q *Queries) WithdrawnLike(origin string, id claim.FindingID, key claim.Dig
 		return err
 	})
 	return held, found, err
+}
+
+// WithdrawnByKey is WithdrawnLike for the observations that have a name, and that a key of their own has withdrawn. Those spend no name.
+func (q *Queries) WithdrawnByKey(origin string, id claim.FindingID, name claim.Digest, like func(*ledger.Held) bool) (held ledger.Held, found bool, err error) {
+	return q.lastBearer(origin, id, name, like, func(w *withdrawals, c *counting.Claim, err *error) bool {
+		if c.Key == 0 || c.Key == c.Run || c.Key == c.Report {
+			return false
+		}
+		var row tally.Row
+		status := counting.Stands
+		if row, *err = w.Index.Row(c.Seq); *err == nil {
+			status, _, *err = w.Of(&row)
+		}
+		return status != counting.Stands && *err == nil
+	})
 }
 
 // withWithdrawals calls fn with an origin and a finding in hand, unless the finding is unknown or the origin has withdrawn nothing.

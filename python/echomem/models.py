@@ -63,7 +63,7 @@ class Request:
     report: str | None = None
     """With `run`: which of its reports this is. Whoever gives that as a run has a copy."""
     key: str | None = None
-    """If the agent's earlier claim with this key, run or report is withdrawn, so is this one."""
+    """If the agent's earlier claim with this key, run or report is retracted or voided, so is this one."""
     built_at: datetime | None = None
     """In an observation: the time of the code under test. Code from before a resolve reopens nothing."""
     method: str | None = None
