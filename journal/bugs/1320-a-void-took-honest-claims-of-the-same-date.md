@@ -13,4 +13,8 @@ Found by a model, on real processes, before any release had it.
 A model that recorded a lab with random backdating saw 16 claims voided outside any span; we did not trace those, but this would explain them.
 Gaps of over a millisecond are now left open, unless that takes over 1,000 voids. The cost is more records, up to that limit. The test is `TestFurtherVoidsBridgeOnlyTheGapsThatTheyMust`.
 
+**An attempt that failed.** We had the node move a new claim's `at` to the first microsecond that such a void does not cover. The case held.
+But the claim then has another `at` than its agent gave, and so an id that depends on the voids that its node knows. The same `at` must give the same id, since other lines cite it, so this was not kept.
+A void that names ids is left to try. Fourteen places ask whether a claim is voided, by its date alone, and most read rows of the index that have no id.
+
 **Still open** for a later claim with the very same date: see [215](215-what-escapes-a-revocation.md), and its case in `test/open`.

@@ -21,3 +21,7 @@ It goes by run and not by fault, since one bug had a name for each path through 
 **Tests.** `TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing`, which runs de97a1f, and `TestAGoCrashHasTheNameThatStoredFindingsMayHave`.
 
 **Cost.** Each import reads such a finding's claims once. `--dry-run` shows only the new subject. The copy still goes to the new finding if the original has not reached the node, or if de97a1f imports second. So upgrade the agents that import together.
+
+**An attempt at the rest (4245b), which failed.** We had the import publish each such report under both names, so that the old command's copy meets its original. The case held, with counts of 1.
+But every such crash was then two findings, each of which counts and must be resolved, also in a lab with no old command. It was not kept.
+Nor can the node mend it: the old command sends only the former subject, and a run that another finding has is no sign of a copy, since one job's `run` may be in many.
