@@ -24,6 +24,7 @@ Tests: `TestSharedTextLeavesTheDictionariesOnceItHasExpired` and `TestDictionari
 A run copied the node's frames, and so its dictionaries, during that wait. Even a new folder then had the text for good.
 Now a run whose node has a horizon [packs every claim that it fetches](../design/dictionaries-of-repeats.md#in-backups), with dictionaries that are made from the folder's own claims.
 Tests: `TestARunBringsNoTextThatHasExpired` and `TestARunThatRepacksKeepsEachBlockAndRenewsItsDictionaryOnce`.
+With the fix undone at cd7f4c3e, the first failed. The second failed without the repacking, and without the renewal.
 
 **What is left (1522c).** The text stays on a node for that wait. A folder that saved the claims before they expired keeps it, even after forgetting, so only a new folder is free of it.
 

@@ -9,3 +9,4 @@ Found by a model that tested from outside. In a void's first 5 s, a claim that i
 **Cost.** A request that is in flight as the span begins gets 422. A moment later it would have been voided.
 
 **Test.** `TestNoDateNearThePresentEscapesAnOngoingVoid`.
+With the fix undone at cd7f4c3e, it failed.

@@ -7,3 +7,4 @@ Found by a model that tested from outside. A bug has a resolve from a fast clock
 **Fix.** It follows the last date to which the batch has moved a resolve, unless its code was built before that resolve was asked for.
 
 **Test.** `TestALogFollowsTheMovedResolveOfItsOwnBatch`.
+With the fix undone at cd7f4c3e, it failed.

@@ -15,3 +15,4 @@ That ends cursors, as a restart in that state also does. The limits of 4015 stan
 In one more run of eight the index did shrink, but to 3.5 MB where a new one took 1.8, and that too left the node 1.3 MB short of its headroom. Nothing rebuilds for that.
 
 **Test.** `TestAnIndexWhoseCommitFindsNoRoomIsRebuiltOnceMostOfItIsDead`.
+With the fix undone at cd7f4c3e, it failed.

@@ -10,5 +10,7 @@ The node that went back passes reports on without that list, so a copy that has 
 To doubt every report that has no level would need no new field. But any node of de97a1f strips the level in passing, so upgraded nodes would hold the lab back. That was not built.
 
 **Test.** `TestPeersReportANodeThatWentBackWithoutAnnouncingIt`.
+With the fix undone at cd7f4c3e, it failed. It passed without the rule that a whole report replaces one that the old node has stripped, so that rule now has
+`TestAReportKeepsWhoWentBackThoughThatNodePassesItOnWithout`, which fails without it.
 
 **Cost.** One optional field, which a sound lab never sends. Such a node is still missed while it is down or cut off.

@@ -5,6 +5,7 @@ Found by a model that tested the fix of [5064](5064-a-lab-of-one-cannot-rekey-it
 **Cause.** It stops on its key before it makes `records/kept`.
 
 **Fix.** A node that stops on its key makes that copy first. `TestANodeThatStopsOnItsKeyKeepsItsBundlesRecordsFirst` shows it.
+With the fix undone at cd7f4c3e, it failed.
 
 ## A folder that this release has never seen
 
@@ -14,5 +15,7 @@ If the new bundle was copied before this release had run at all, the old file wa
 Other bundles keep the old name: those of a rekey have the lab's records, and an earlier release may have to start from them.
 
 **Test.** `TestTheBundleOfANewFoundingTakesAwayNoRecordOfAFolderThatKeptNone`, with a power cut at each step.
+It failed with the reading of both files undone, and with the keeping of the old one undone. It passed if the command still wrote `bundled`, since it writes the file itself.
+The script `refounded-bundle` fails then, and also if a start does not rename the file.
 
 **Cost.** An earlier release cannot read such a bundle. It could not start from one before either, since a new founding is at the latest level.

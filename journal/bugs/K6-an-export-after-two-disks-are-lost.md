@@ -22,6 +22,7 @@ We first held that no program could tell, since a [bookmark](../design/lost-or-e
 
 That replaced the note with a claim which had long spread. Now the note only moves forward in the node's log, across restarts too. It costs no further look-up, but in a batch of nothing but retries, which has one for each.
 The test is `TestALostClaimIsNoticedThoughAnOlderOneWasSentAgainAfterIt`.
+With the fix undone at cd7f4c3e, it failed. It passed with only the part for restarts undone, where `TestALostClaimIsNoticedThoughAnOlderOneWasSentAgainAfterARestart` fails.
 
 ## What is left (K6b)
 
