@@ -74,3 +74,10 @@ It passed on 200 seeds. Five faults were planted in the sharing. The tests caugh
 Once, the same histories were also run on the code from before the change: all 63,936 events of 150 seeds were the same.
 
 A lone watch pays a little: replaying 200,000 claims took 0.78 s against 0.60, and 1.10 against 1.03 with retractions.
+
+## Still open: a crowd stays behind after a burst
+
+The case is `test/open/long/1013-a-crowd-of-watches-stays-behind.py`. At cd7f4c3e, on a core that other work shared, the last of 1,000 watches named a new bug 103 s late after 40,000 claims, and the node worked for 87 s of those.
+With ten watches it was 0.4 s late. No fix has been tried.
+
+A first draft of the case opened all the watches as one agent, and never saw them all begin. It now spreads them over 20 agents, and checks each reply.

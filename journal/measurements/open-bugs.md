@@ -79,7 +79,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [509](../bugs/509-heal-while-collecting.md) | 160 nodes on two cores had 132 digests 63 s after a split of 50 s, and all refused reads. | [509](../../test/open/long/509-heal-while-collecting.py) |
 | Hang or refusal | [2061](../bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md) | A slow disk at the first root made sound nodes stop being ready 51 times, with 7,000 answers of 429 and a p99 of 17 s. The cause is unknown. | [2061](../../test/open/long/2061-a-slow-root-slows-a-crowded-lab.py) |
 | Hang or refusal | [K34](../bugs/K34-killing-a-tenth-delays-the-rest.md) | With a tenth of 1,000 nodes killed or cut off, the others' claims took 34 and 7.9 s to count, and 28 and 12 s after the return. | [K34](../../test/open/long/K34-killing-a-tenth-delays-the-rest.py) |
-| Hang or refusal | K35 | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | [K35](../../test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py) |
+| Hang or refusal | [K35](../bugs/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.md) | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | [K35](../../test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py) |
 | Hang or refusal | [K36](../bugs/K36-replacing-a-crowded-fleet-refuses-reads.md) | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | None |
 | Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
 | Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
@@ -89,7 +89,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5533](../bugs/5533-going-back-and-forward-makes-backups-fail.md) | Going back to de97a1f for a moment, and upgrading again, makes every later backup fail under a policy, with nothing lost. | [5533](../../test/open/5533-going-back-and-forward-makes-backups-fail.py) |
 | Hang or refusal | [5530](../bugs/5530-abandon-leaves-a-lost-lab-without-reads.md) | In a lab that has lost every disk, `restore --abandon` exits 0, and the lab still answers no reads | [5530](../../test/open/5530-abandon-leaves-a-lost-lab-without-reads.py) |
 | Hang or refusal | [5532](../bugs/5532-exports-fail-after-a-restore-through-an-old-node.md) | After a half-upgraded lab is restored through a node of de97a1f, exports fail, also once the upgrade is done | [5532](../../test/open/5532-exports-fail-after-a-restore-through-an-old-node.py) |
-| Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | None |
+| Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
 | Other | [006](../bugs/006-heal-and-overload-got-worse.md), [1120](../bugs/1120-a-crowded-lab-stores-half-in-an-overload.md) | A crowded lab at ten times its capacity stores 64 to 91% of it, and refuses some quiet publishes. In 006's case it stores about half of what 0.2.0 did. | [006](../../test/open/long/006-heal-and-overload-are-worse-than-the-release.py), [1120](../../test/open/long/1120-a-crowded-lab-stores-half-in-an-overload.py) |
@@ -185,7 +185,7 @@ These come from those who tested the fixes:
 - `keepIfClosed` depends on young claims, so nodes that mark at different moments may keep different resolves.
 - `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
 - `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. 3f450bef then took random names out of an order, and 300 runs have since given one trace.
-- [5152](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md)'s node stayed short of room in one run of eight after its fix. The case of 4186, which was fixed, gave 507 in one run on busy cores. That was not traced.
+- [5152](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md)'s node stayed short of room in one run of eight after its fix.
 - 5560 may show with no fault on a new ephemeral node. A line with its own `line` may resolve again at each import.
 - After a lost lab is restored from an export, backups into its old folder call expired claims lost.
 - A batch's moved resolves are kept by date, not by finding, so one finding's may become another's `after_resolve`.
