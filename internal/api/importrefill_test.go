@@ -2,7 +2,6 @@ package api
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/tools/importer"
 )
@@ -27,25 +25,15 @@ func (m *refillingMesh) Status() mesh.Status {
 }
 
 func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
-	write := func(changed time.Time, lines ...string) string {
-		path := filepath.Join(t.TempDir(), "lines.jsonl")
-		equal(t, "the write", os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600), nil)
-		equal(t, "the dating", os.Chtimes(path, changed, changed), nil)
-		return path
-	}
-	raised := func(n *testNode) *testNode {
-		must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(identity.CountingLevel))))
-		return n
-	}
-	n := raised(newTestNode(t))
+	n := newTestNode(t).atCountingLevel()
 	regressed := n.publish(n.ann, observe("regressed", "v"))
-	old := write(time.Now().Add(-time.Minute), toJSON(observe("fixed", "v")), toJSON(client.Request{Kind: client.Resolve, Parents: []string{regressed.ID}}))
+	old := writeLines(t, time.Now().Add(-time.Minute), toJSON(observe("fixed", "v")), toJSON(client.Request{Kind: client.Resolve, Parents: []string{regressed.ID}}))
 	n.importFile(old)
 	fixed := n.publish(n.bob, observe("fixed", "v"))
 	n.publish(n.bob, client.Request{Kind: client.Resolve, Parents: []string{fixed.ID}})
 	n.publish(n.bob, observe("regressed", "v"))
 
-	wiped := raised(n.restartOn(disktest.New()))
+	wiped := n.restartOn(disktest.New()).atCountingLevel()
 	peers, waits := &refillingMesh{fakeMesh: wiped.mesh}, 0
 	wiped.server.Mesh = peers
 	im := importer.Import{OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, OnWait: func(string) {
@@ -58,7 +46,7 @@ func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
 		defer func() { _ = file.Close() }()
 		equal(t, "the import's error", im.Publish(t.Context(), wiped.ann, must(importer.Open(path, file, importer.Options{}))), nil)
 	}
-	take(write(time.Now(), toJSON(observe("new", "v"))))
+	take(writeLines(t, time.Now(), toJSON(observe("new", "v"))))
 	equal(t, "the waits for a new file", waits, 0)
 	take(old)
 	equal(t, "the waits for an old one", waits, 1)

@@ -24,7 +24,7 @@ Once a line is new, so are the file's later ones in its finding (4675, 4730). A 
 - A second import lists each of its findings. In the second draft, 30,000 took 9 s, not 1.6.
 - A file with no line that is keyed by its place goes by its time of change. An equal claim that the agent has made since, in any way, passes for that line. Touching the file ends that.
   The import waits up to 5 s for that time to pass. A file that is dated further ahead is new at each import.
-- A file's observations are taken for new once its first four keyed lines have all expired. Each retraction and resolve is looked up at every import, which takes one or two reads.
+- Each retraction and resolve is looked up at every import, which takes one or two reads.
 
 ## Recording the place
 
@@ -46,6 +46,6 @@ and so would the rest of an import that was killed. Hence the lines after the la
 **Cost.** Such a block is 18 to 26 bytes longer, and de97a1f cannot read it, in a proof or a backup either. A first import looks up each retraction and resolve, and about 12 other lines in 4,000.
 Matching by likeness stays, for claims from below level 4.
 
-**What is left.** Expired lines after the last held one of their 4,000 are new. A node that may lack a file's claims [is waited for](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md). Where an agent has over 1,000 claims in a finding, only those since a minute before the file's date are read.
+**What is left.** Expired lines after a file's last held one are new. A node that may lack a file's claims [is waited for](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md). Where an agent has over 1,000 claims in a finding, only those since a minute before the file's date are read.
 
 Topic: Importers, agents and the page

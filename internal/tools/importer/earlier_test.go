@@ -18,7 +18,7 @@ func TestWhichLinesOfAKnownFileKeepTheirDates(t *testing.T) {
 	made, at := madeByName{}, first.Add(2*time.Microsecond)
 	k.earlier.made.in = map[claim.FindingID]madeByName{claim.FindingOf("s", "v", ""): made}
 	k.earlier.made.add(made, client.Claim{At: at, Line: claim.DigestOf(round[2].placeKey()).String(), AfterResolve: at.Add(time.Minute)})
-	if err := k.recall(t.Context(), nil, parse(round)); err != nil {
+	if err := k.recall(t.Context(), nil, parse(round), len(round)); err != nil {
 		t.Fatal(err)
 	}
 	if !round[0].date.Equal(first) || round[1].again || round[2].Skip != Repeated {

@@ -20,6 +20,11 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client, changed ti
 			return err
 		}
 		k.agent, k.level = status.Agent, status.FeatureLevel
+		for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
+			if horizon != nil && horizon.After(k.expired) {
+				k.expired = *horizon
+			}
+		}
 		if status.RefillingSince.IsZero() {
 			if k.refilling { // what it has accepted since the command began may be old
 				k.refilling, k.began, k.earlier.made.in = false, time.Time{}, nil
