@@ -15,17 +15,30 @@ type Joining struct {
 	v           *View
 	end         uint64
 	signerTable *counting.SignerTable
+	replay      bool
 	joints      cache.Map[statementIn, *joint]
 }
 
 // Joining is JoiningAt for the view's own snapshot.
 func (v *View) Joining() *Joining { return v.JoiningAt(v.Head.Claims, v.SignerTable) }
 
-// JoiningAt takes a signer table that AsOf gave.
+// JoiningAt takes a signer table that AsOf gave. It orders a group's members as a list did then, so a later drop does not reorder them.
 func (v *View) JoiningAt(end uint64, signerTable *counting.SignerTable) *Joining {
+	return v.joining(end, signerTable, false)
+}
+
+// ReplayAt is JoiningAt for a watch. It orders a group's members by their held claims below the seq, so in one view only such a claim reorders them.
+func (v *View) ReplayAt(end uint64, signerTable *counting.SignerTable) *Joining {
+	return v.joining(end, signerTable, end < v.Head.Claims)
+}
+
+func (v *View) joining(end uint64, signerTable *counting.SignerTable, replay bool) *Joining {
 	const mostKept = 3 // a watch compares before, after and now
-	j := &Joining{v: v, end: end, signerTable: signerTable}
-	if i := slices.IndexFunc(v.joinings, func(kept *Joining) bool { return kept.end == end && kept.signerTable == signerTable }); i >= 0 {
+	j := &Joining{v: v, end: end, signerTable: signerTable, replay: replay}
+	same := func(kept *Joining) bool {
+		return kept.end == end && kept.signerTable == signerTable && kept.replay == replay
+	}
+	if i := slices.IndexFunc(v.joinings, same); i >= 0 {
 		j = v.joinings[i]
 		v.joinings = slices.Delete(v.joinings, i, i+1)
 	}

@@ -20,12 +20,12 @@ type shift struct {
 
 // shiftOf returns that of the present scan.
 func (w *Watch) shiftOf(old, v *query.View) *shift {
-	s := &shift{old: old, view: v, after: v.JoiningAt(w.at.Claims, v.AsOf(w.at.records))}
+	s := &shift{old: old, view: v, after: v.ReplayAt(w.at.Claims, v.AsOf(w.at.records))}
 	switch w.at.scan {
 	case scanOfRecords:
-		s.before = v.JoiningAt(w.at.Claims, v.AsOf(w.at.before))
+		s.before = v.ReplayAt(w.at.Claims, v.AsOf(w.at.before))
 	case scanOfRoots:
-		s.before = v.JoiningAt(w.at.Claims-1, v.AsOf(w.at.records))
+		s.before = v.ReplayAt(w.at.Claims-1, v.AsOf(w.at.records))
 	case scanOfDrop:
 		s.before = old.Joining()
 	}

@@ -81,7 +81,7 @@ func (w *Watch) standingAlone(v *query.View, finding uint64) standing {
 
 func (w *Watch) standingJoined(v *query.View, finding uint64) standing {
 	return func(end uint64) (bool, map[string]query.Share, error) {
-		side := v.JoiningAt(end, v.SignerTable)
+		side := v.ReplayAt(end, v.SignerTable)
 		f, err := w.standing(side, finding)
 		version, versionErr := side.Version(finding)
 		return f != nil, version.ByNode, cmp.Or(err, versionErr)
