@@ -72,7 +72,7 @@ func TestALooserPolicyExplainsWhatHadExpired(t *testing.T) {
 	}))
 	defer server.Close()
 	r := &run{Pager: Pager{Node: client.New(server.URL, "")}, state: new(state)}
-	gone, err := r.ask(t.Context(), "f", func() client.Version { return r.expiry(t.Context()) })
+	gone, err := r.ask(t.Context(), "f")
 	if err != nil || !gone.Fell || !follows(gone.Version, client.Version{Steps: 2, Earliest: old, Latest: old}, false) {
 		t.Errorf("the fall of a finding that had expired whole waits: %v", err)
 	}
