@@ -1,6 +1,6 @@
 # 6181. A joined pager never reported that a bug had expired
 
-Found by a model that checked a recorded history: under a total, two joined pagers kept a finding that no node had.
+Found by a model that checked a recorded history: under a total, two joined pagers kept a finding that no node had. One that tested from outside found it too, as 5961 (a drop) and 5962 (an older claim).
 It repeats with no fault. Stop a joined pager, let a drop take the oldest claim of the finding that it paged, start it, and let the rest of the bug expire.
 
 **Cause.** The oldest finding of a group leads it. A watch that starts afresh at an old place took that order from the index's history of sort keys, which goes by claims accepted plus claims dropped.
