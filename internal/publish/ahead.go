@@ -31,7 +31,7 @@ func strideAfter(at, bound uint64) uint64 { return at + ((bound-at)/strideOf(at)
 
 // followResolves moves a signed draft's date, if it needs that or an earlier attempt had it, and signs it again.
 func (s *sealer) followResolves(p *Outcome, r *Draft) error {
-	ahead, resolvedAt, err := s.resolvesAhead(p, r)
+	ahead, resolved, err := s.resolvesAhead(p, r)
 	if len(ahead) == 0 || err != nil {
 		return err
 	}
@@ -40,16 +40,16 @@ func (s *sealer) followResolves(p *Outcome, r *Draft) error {
 	}
 	at, err := s.earlierMove(r, ahead)
 	if at == 0 && err == nil {
-		at, err = s.dateAfter(r, ahead, resolvedAt)
+		at, err = s.dateAfter(r, ahead, resolved)
 	}
 	if at == 0 || err != nil {
 		return err
 	}
 	given := r.At
 	if r.At = at; s.moved != nil {
-		s.moved[resolvedAt] = move{given, at}
+		s.moved[resolved] = move{given, at}
 		if r.Kind == claim.Resolve {
-			s.movedResolves[resolvedAt] = move{given, at}
+			s.movedResolves[resolved] = move{given, at}
 		}
 	}
 	return s.sign(p, r)
@@ -62,19 +62,19 @@ type move struct{ from, to uint64 }
 const mostMoved = 2 * (second + 1)
 
 // resolvesAhead is Queries.ResolvesAhead for a signed draft whose date may move.
-func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, uint64, error) {
+func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, query.Closing, error) {
 	finding, from := p.finding, r.At
 	switch {
 	case r.Dated || r.older || r.Kind != claim.Observe && r.Kind != claim.Resolve,
 		r.Run != "", r.BuiltAt != 0,
 		s.Registry.View().Level() < identity.CountingLevel: // a node that went back a release would not know the retry
-		return nil, 0, nil
+		return nil, query.Closing{}, nil
 	case r.Kind == claim.Resolve && r.Finding != nil:
 		finding, from = *r.Finding, from-min(from, mostMoved)
 	case r.Kind == claim.Resolve:
 		parent, _, err := s.parentOf(r.Parents[0])
 		if err != nil {
-			return nil, 0, err
+			return nil, query.Closing{}, err
 		}
 		finding, from = parent.Finding, from-min(from, mostMoved)
 	}
@@ -108,24 +108,24 @@ func (s *sealer) wasMoved(p *Outcome, r *Draft) (bool, error) {
 }
 
 // dateAfter returns the date that a new request needs, or 0 if its own will do.
-func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolvedAt uint64) (uint64, error) {
+func (s *sealer) dateAfter(r *Draft, ahead []query.Dated, resolved query.Closing) (uint64, error) {
 	heard, err := s.Queries.HeardBy(r.At)
 	if err != nil {
 		return 0, err
 	}
-	bound := resolvedAt
+	bound := resolved.At
 	switch {
-	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolvedAt && heard(c) }):
+	case !slices.ContainsFunc(ahead, func(c query.Dated) bool { return c.Resolves && c.At == resolved.At && heard(c) }):
 		return 0, nil
 	case r.Kind == claim.Resolve:
 		bound = 0
 		for _, c := range ahead {
-			if c.Observes && c.At > resolvedAt && c.At <= resolvedAt+mostMoved && heard(c) {
+			if c.Observes && c.At > resolved.At && c.At <= resolved.At+mostMoved && heard(c) {
 				bound = max(bound, c.At)
 			}
 		}
 	}
-	if last := s.moved[resolvedAt]; last.from < r.At {
+	if last := s.moved[resolved]; last.from < r.At {
 		bound = max(bound, last.to)
 	}
 	if bound < r.At {

@@ -21,24 +21,25 @@ func (s *sealer) noteResolveHeard(p *Outcome, r *Draft) error {
 	if date == 0 && err == nil && r.follows(resolves.Heard) {
 		var made bool
 		if made, err = s.wasMade(p, r); !made {
-			date = s.lastBefore(r, resolves.Heard)
+			date = s.lastBefore(r, query.Closing{Group: resolves.Group, At: resolves.Heard})
 		}
 	}
 	if date == 0 || err != nil {
 		return err
 	}
 	if r.AfterResolve = date; s.moved != nil { // so that a later resolve of the batch passes it
-		s.moved[date] = move{r.At, max(s.moved[date].to, date+1)}
+		followed := query.Closing{Group: resolves.Group, At: date}
+		s.moved[followed] = move{r.At, max(s.moved[followed].to, date+1)}
 	}
 	return s.sign(p, r)
 }
 
 // lastBefore returns the date of a resolve that was heard, or that to which the batch has moved a further one from before a draft's code.
-func (s *sealer) lastBefore(r *Draft, heard uint64) uint64 {
+func (s *sealer) lastBefore(r *Draft, heard query.Closing) uint64 {
 	if further := s.movedResolves[heard]; further.from < cmp.Or(r.BuiltAt, r.At) {
-		return max(heard, further.to)
+		return max(heard.At, further.to)
 	}
-	return heard
+	return heard.At
 }
 
 // follows reports whether a new request is to follow a resolve of some date, which its node had heard.

@@ -98,3 +98,22 @@ func TestALogFollowsTheMovedResolveOfItsOwnBatch(t *testing.T) {
 		n.want("after a further resolve, and a crash of code from before it", 1, 0)
 	})
 }
+
+func TestABatchsMovesInOneGroupLeaveAnotherAlone(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		other := sighting
+		other.Subject = "another bug"
+		fix, otherFix := resolveOf(n.say(n.ann, in(0, sighting))), resolveOf(n.say(n.ann, in(0, other)))
+		fast := in(5*time.Minute, fix)
+		alike := fast
+		alike.Parents = otherFix.Parents
+		n.say(n.bob, fast, alike)
+		var batch []Draft
+		for i, c := range []claim.Claim{other, otherFix, other, otherFix, other, otherFix, logOf("1")} {
+			batch = append(batch, in(time.Duration(i)*time.Millisecond, c))
+		}
+		if held, err := n.Queries.Claim(n.say(n.ann, batch...)); err != nil || held.AfterResolve != fast.At {
+			t.Errorf("the log follows %d, and its own resolve is of %d: %v", held.AfterResolve, fast.At, err)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -93,10 +94,20 @@ func (q *Queries) StatementsDated(id claim.FindingID, query DatedQuery) ([]Dated
 	})
 }
 
+// A Closing is a date of a resolve, in a finding and those that are joined with it.
+type Closing struct {
+	Group uint64 // the least of their numbers on this node
+	At    uint64
+}
+
+func groupOf(stages []Stage) uint64 {
+	return slices.MinFunc(stages, func(a, b Stage) int { return cmp.Compare(a.Number, b.Number) }).Number
+}
+
 // ResolvesAhead returns nothing unless a finding, or one that is joined with it, has a resolve that is dated at the query's From or later,
 // or may have an observation from movedTo on.
 // It then returns the claims of them all that the query matches, and the date of their latest resolve that is not withdrawn, or 0.
-func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo uint64) (found []Dated, resolvedAt uint64, err error) {
+func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo uint64) (found []Dated, resolved Closing, err error) {
 	query.ahead = true
 	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) (err error) {
 		ahead := latest >= max(1, query.From)
@@ -109,10 +120,10 @@ func (q *Queries) ResolvesAhead(id claim.FindingID, query DatedQuery, movedTo ui
 			return err
 		}
 		f, _, err := v.Joining().finding(finding, false)
-		resolvedAt = f.Joined().ResolvedAt
+		resolved = Closing{groupOf(stages), f.Joined().ResolvedAt}
 		return err
 	})
-	return found, resolvedAt, err
+	return found, resolved, err
 }
 
 // Overtaking is what bears on a request's AfterResolve.
@@ -121,6 +132,8 @@ type Overtaking struct {
 	Followed []uint64
 	// Heard is the date of its group's latest resolve that is not withdrawn, if that is after the request's, and the node had it in time.
 	Heard uint64
+	// Group is as in a Closing.
+	Group uint64
 }
 
 // ResolvesOvertaking returns that for a request. In time means by heardBy. Its cost does not grow with the finding's other claims.
@@ -128,6 +141,7 @@ func (q *Queries) ResolvesOvertaking(id claim.FindingID, at, heardBy uint64) (o 
 	err = q.withGroupResolved(id, func(v *View, finding uint64, stages []Stage, latest uint64) (err error) {
 		var heard uint64
 		var dates []uint64
+		o.Group = groupOf(stages)
 		if latest > at {
 			heard, err = v.acceptedBy(heardBy)
 		}
