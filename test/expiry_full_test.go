@@ -103,6 +103,7 @@ func TestNowFreesAFullDiskForGood(t *testing.T) {
 		wantClaimsFor(t, l, 3*time.Second, 23)
 		l.Stop(2)
 		l.Start(2)
+		l.Await("listening", listening, 2)
 		l.Drain(2)
 	})
 }

@@ -3,7 +3,6 @@
 package test
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"io/fs"
@@ -115,11 +114,14 @@ func TestTheAPIOverTLS(t *testing.T) {
 	l.Start(0)
 	plain := agentOf(t, l, 0, 0)
 	address := strings.TrimPrefix(plain.Base, "http://")
-	eventually(t, "a handshake", func() bool {
-		conn, err := tls.Dial("tcp", address, issuer.Client().Transport.(*http.Transport).TLSClientConfig)
-		return err == nil && conn.Close() == nil
-	})
 	secure := httpapi.Client{Base: "https://" + address, Token: plain.Token}
+	eventually(t, "an open store", func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, secure.Base+"/v1/status", nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+secure.Token)
+		reply, err := issuer.Client().Do(request)
+		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
+	})
 	if out, err := l.Command(secure, "status").CombinedOutput(); err == nil || !strings.Contains(string(out), "SSL_CERT_FILE") {
 		t.Errorf("without trust in the certificate: %v, %s", err, out)
 	}
