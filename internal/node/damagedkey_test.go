@@ -28,6 +28,8 @@ func TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy(t *testing.T) {
 	}
 	if err := node.Run(t.Context(), node.Options{Dir: dir}); err == nil || !strings.Contains(err.Error(), "enrol node NAME --replace") || !strings.Contains(err.Error(), "cluster init --authority") {
 		t.Errorf("the node gave %v", err)
+	} else if !strings.Contains(err.Error(), "all of it but "+node.SettingsFile) {
+		t.Errorf("the remedy would overwrite the settings: %v", err)
 	}
 }
 

@@ -4,6 +4,6 @@ Found by a model that tested from outside. An operator who followed the error fo
 
 **Cause.** The advice was to copy the whole bundle of a new founding, which has that file.
 
-**Not fixed.** The manual says to leave that file out, and the error does not yet. The bundle needs it, since a new founding may have other addresses.
+**Fix.** The error says to leave that file out, as the manual does. The bundle keeps it, since a new founding may have other addresses.
 
-Its case is `test/open/5531-a-lone-nodes-rekey-overwrites-its-settings.py`.
+**Test.** `TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy`.
