@@ -80,6 +80,12 @@ func (s *session) abandonRestores() error {
 	if err != nil {
 		return err
 	}
+	status, err := s.node.Status(s.ctx)
+	if err != nil {
+		return err
+	} else if status.State != client.Ready {
+		return fmt.Errorf("every unfinished restore is given up, but this node still answers no reads: %s", status.Reason)
+	}
 	return s.answer(hold, s.view(), func() { s.print("No restore holds back the lab's reads now.") })
 }
 

@@ -4,7 +4,7 @@ Found by a model that tested from outside. In a lab that has lost every disk the
 
 **Cause.** It ends the holds, and not the wait of a lost lab.
 
-**Not fixed.** The status and the manual name `found --again`, which works. To have `--abandon` end the wait would let a lab that was never restored answer as empty.
-Left to try: a field in the reply that says that the node still waits, so that the command can fail.
+**Fix.** The command then asks for the node's status. If that node is not ready, it fails with the node's own reason, which in a lost lab names `found --again`.
+To have `--abandon` end the wait would let a lab that was never restored answer as empty.
 
-Its case is `test/open/5530-abandon-leaves-a-lost-lab-without-reads.py`.
+**Test.** The script `restore-abandon-lost`.
