@@ -51,7 +51,22 @@ func newHold(ctx context.Context, node *client.Client, start client.Status, sour
 		h.unaware = nil
 	}
 	slices.Sort(h.unaware)
+	if err == nil && !serving {
+		err = checkUpgraded(start.Node, nodes)
+	}
 	return h, err
+}
+
+// checkUpgraded refuses a node of an earlier release in a lab that waits, if an upgraded one runs. That one would never hear of the
+// restore, and so would give no export for lack of the claims from after the backup.
+func checkUpgraded(name string, running []client.Member) error {
+	old := slices.ContainsFunc(running, func(n client.Member) bool { return n.Name == name && n.FeatureLevel < holdsLevel })
+	i := slices.IndexFunc(running, func(n client.Member) bool { return n.FeatureLevel >= holdsLevel && !n.Ephemeral })
+	if !old || i < 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was restored: %s runs a release that cannot tell the upgraded nodes of a restore; "+
+		"upgrade it, or restore through one of those, such as %s", name, running[i].Name)
 }
 
 // place comes before each request with claims that the node lacks, and is given the span of their clocks.
