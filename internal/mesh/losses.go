@@ -30,44 +30,54 @@ type lastStored struct {
 	next uint64
 }
 
-// advance calls note and reports true, if seq is later than any before it.
-func (l *lastStored) advance(seq uint64, note func()) bool {
+// advance calls note, if seq is later than any before it.
+func (l *lastStored) advance(seq uint64, note func()) {
 	l.Lock()
 	defer l.Unlock()
-	if seq < l.next {
-		return false
+	if seq >= l.next {
+		l.next = seq + 1
+		note()
 	}
-	l.next = seq + 1
-	note()
-	return true
 }
 
-// noteStored notes the last of some claims that is safe and accepted. A pending one may yet be purged.
+// noteStored lists those of some claims that are safe and accepted, and notes the last. A pending one may yet be purged.
 // The note never goes back in the log, since a claim that is sent again may have spread long before those that followed it.
 func (m *Mesh) noteStored(ids []claim.ID, kept []copies.Safety) {
-	for i, id := range slices.Backward(ids) {
+	var stored []claim.ID
+	var last claim.ID
+	var lastSeq uint64
+	for i, id := range ids {
 		if kept[i] != copies.Safe {
 			continue
 		}
-		seq, accepted, _ := m.store.SeqOf(id)
-		if accepted && m.lastStored.advance(seq, func() { m.store.Manifest().NoteStored(id, m.lossClock()) }) {
-			return
+		if seq, accepted, _ := m.store.SeqOf(id); accepted {
+			if stored = append(stored, id); seq >= lastSeq {
+				last, lastSeq = id, seq
+			}
 		}
+	}
+	if stored != nil {
+		at := m.lossClock()
+		m.lastStored.advance(lastSeq, func() { m.store.Manifest().NoteStored(last, at) })
+		m.stored.add(stored, at)
 	}
 }
 
-// recallStored has a node whose log may have lost claims look for that one.
-func (m *Mesh) recallStored(assumeReady bool) {
-	noted := m.store.Manifest().Found().Outer.Flushed
-	if noted != nil {
-		if seq, held, _ := m.store.SeqOf(noted.Stored.ID); held {
-			m.lastStored.advance(seq, func() {})
-		}
+// recallStored has a node whose log may have lost claims look for those. The list goes with the note, so a folder that begins anew has neither.
+func (m *Mesh) recallStored(c *Config) {
+	var last manifest.Loss
+	if noted := m.store.Manifest().Found().Outer.Flushed; noted != nil {
+		last = noted.Stored
 	}
-	if assumeReady {
+	if seq, held, _ := m.store.SeqOf(last.ID); held {
+		m.lastStored.advance(seq, func() {})
+	}
+	var listed []manifest.Loss
+	m.stored, listed = openStoredList(c.FS, c.Dir, last.At != 0)
+	if c.AssumeReady {
 		m.giveUpLosses()
-	} else if noted != nil && noted.Stored.At != 0 && (m.store.Manifest().Doubt() != nil || m.store.Manifest().Record().Lost) {
-		m.input(func(now time.Duration) { m.machine.Losses(now).Hear([]manifest.Loss{noted.Stored}) })
+	} else if last.At != 0 && (m.store.Manifest().Doubt() != nil || m.store.Manifest().Record().Lost) {
+		m.input(func(now time.Duration) { m.machine.Losses(now).Recall(slices.Insert(listed, 0, last)) })
 	}
 }
 

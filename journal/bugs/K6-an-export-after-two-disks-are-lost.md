@@ -24,8 +24,18 @@ That replaced the note with a claim which had long spread. Now the note only mov
 The test is `TestALostClaimIsNoticedThoughAnOlderOneWasSentAgainAfterIt`.
 With the fix undone at cd7f4c3e, it failed. It passed with only the part for restarts undone, where `TestALostClaimIsNoticedThoughAnOlderOneWasSentAgainAfterARestart` fails.
 
+## A later claim that survives
+
+Claims spread in no fixed order. So the last one could reach a third disk while an earlier one was lost, and exports then succeeded.
+Now a node also lists its last 4,096 stored claims, in a file beside the manifest. After a loss it looks for them all each second, and tells its peers of those that stay missing, eight at a time.
+
+At 100 claims a minute on a node, that is 40 minutes of them. The file takes 240 KiB. Each stored claim costs a look-up, and each request a write that waits for no flush.
+Noting one claim for each second holder would be cheaper, but two claims with the same holders can part as well.
+
+The tests are `TestALostClaimIsNoticedThoughALaterOneSurvives` and `TestTheListOfStoredClaimsKeepsTheLatestThroughRestartsAndDamage`.
+
 ## What is left (K6b)
 
 Take two histories. In one, two machines that are cut off give a 201, and then both lose their whole folders. In the other they give none, and lose them too. Every byte that is left is the same, so an export that failed in the first would fail after any two machines were installed again.
 
-An earlier claim's loss is also missed if the last one survives.
+A loss is also missed if the last 4,096 claims of its node all survive.

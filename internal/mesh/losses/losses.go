@@ -1,6 +1,6 @@
 // Package losses notices that a lab has lost a claim which it had called stored, though some of its disks are sound.
 //
-// A node notes the last such claim beside its store, and so knows its id after a wipe. A node that knows of one which it lacks tells its
+// A node lists the latest such claims beside its store, and so knows their ids after a wipe. A node that knows of one which it lacks tells its
 // peers. A peer that has the claim says nothing, so word of an ordinary refill goes no further.
 package losses
 
@@ -35,8 +35,10 @@ type Table struct {
 	saver    *links.Saver[manifest.Loss]
 	// known has been looked for, and heard has not. The first is shared, and so is replaced and never changed.
 	known, heard []manifest.Loss
-	checking     bool
-	checkAt      time.Duration
+	// recalled are this node's own that have yet to come back. They are too many to tell, so each is heard once there is room.
+	recalled []manifest.Loss
+	checking bool
+	checkAt  time.Duration
 }
 
 // New returns a Table that calls announce when its heartbeats would say something new.
@@ -48,8 +50,10 @@ func New(t *links.Table, c Config, announce func()) *Table {
 func (t *Table) Tell() []manifest.Loss { return t.known }
 
 // Suspected returns the claims that this node may lack.
-func (t *Table) Suspected() (ids []claim.ID) {
-	for _, some := range [][]manifest.Loss{t.known, t.heard} {
+func (t *Table) Suspected() []claim.ID { return idsOf(t.known, t.heard, t.recalled) }
+
+func idsOf(lists ...[]manifest.Loss) (ids []claim.ID) {
+	for _, some := range lists {
 		for _, loss := range some {
 			if loss.GivenUp == 0 {
 				ids = append(ids, loss.ID)
@@ -61,22 +65,31 @@ func (t *Table) Suspected() (ids []claim.ID) {
 
 // GiveUp takes the operator's word that the lab goes on without any of those, and any other that was stored before a clock.
 func (t *Table) GiveUp(clock uint64) {
-	for _, loss := range slices.Concat(t.known, t.heard) {
+	for _, loss := range slices.Concat(t.known, t.heard, t.recalled) {
 		clock = max(clock, loss.At)
 	}
 	t.Hear([]manifest.Loss{{GivenUp: clock}})
 	t.saver.Hurry()
 }
 
-// Hear takes what a peer has told, or this node's folder has noted.
+// Recall takes the claims that this node's folder has noted.
+func (t *Table) Recall(stored []manifest.Loss) {
+	t.recalled = slices.DeleteFunc(stored, func(loss manifest.Loss) bool {
+		return slices.ContainsFunc(t.known, func(other manifest.Loss) bool { return other.GivenUp != 0 && other.Covers(loss) })
+	})
+	t.Hear(t.recalled)
+}
+
+// Hear takes what a peer has told.
 func (t *Table) Hear(told []manifest.Loss) {
 	for _, loss := range told[:min(len(told), most+1)] {
 		switch {
 		case slices.ContainsFunc(slices.Concat(t.known, t.heard), func(other manifest.Loss) bool { return other.Covers(loss) }):
 		case loss.GivenUp != 0:
 			t.known, t.heard = append(slices.DeleteFunc(slices.Clone(t.known), loss.Covers), loss), slices.DeleteFunc(t.heard, loss.Covers)
+			t.recalled = slices.DeleteFunc(t.recalled, loss.Covers)
 			t.announce()
-		case len(t.Suspected()) < most:
+		case len(idsOf(t.known, t.heard)) < most:
 			t.heard = append(t.heard, loss)
 		}
 	}
@@ -84,8 +97,8 @@ func (t *Table) Hear(told []manifest.Loss) {
 
 // Advance starts a look and a save, if those are due.
 func (t *Table) Advance() {
-	if ids := t.Suspected(); len(ids) > 0 && !t.checking && t.links.Due(t.checkAt) {
-		lacked := map[claim.ID]bool{}
+	if len(t.recalled)+len(idsOf(t.known, t.heard)) > 0 && !t.checking && t.links.Due(t.checkAt) {
+		ids, lacked := t.Suspected(), map[claim.ID]bool{}
 		t.checking, t.checkAt = true, t.links.Now()+checkGap
 		t.links.Work(func() {
 			for _, id := range ids {
@@ -106,6 +119,11 @@ func (t *Table) checked(lacked map[claim.ID]bool) {
 			t.heard = append(t.heard, loss)
 		}
 	}
+	t.recalled = slices.DeleteFunc(t.recalled, func(loss manifest.Loss) bool {
+		lacks, looked := lacked[loss.ID]
+		return looked && !lacks
+	})
+	t.Hear(t.recalled)
 	if len(t.known) > before {
 		t.announce()
 	}
