@@ -30,6 +30,9 @@ type Release struct {
 	Nodes int `json:"nodes"`
 }
 
+// untoldLevel is the highest of a release whose status does not say which it knows.
+const untoldLevel = 3
+
 // UpgradeStatus asks a node how the lab stands.
 func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 	status, err := node.Status(ctx)
@@ -40,7 +43,11 @@ func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 	roster.Nodes = roster.Filled() // the next machine in a slot brings its own release
 	u := Upgrade{Level: status.FeatureLevel, Next: max(status.FeatureLevel, release.Level), Behind: []string{}}
 	counts := map[Release]int{}
-	for _, n := range roster.Nodes {
+	for i := range roster.Nodes {
+		n := &roster.Nodes[i]
+		if n.Name == status.Node { // one that has gone back a release may have been unable to announce that, even to itself
+			n.FeatureLevel = min(n.FeatureLevel, cmp.Or(status.KnownLevel, untoldLevel))
+		}
 		u.Next = max(u.Next, n.FeatureLevel)
 		counts[Release{Version: n.Version, Level: n.FeatureLevel}]++
 	}
