@@ -3,6 +3,7 @@ package blocklog
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -71,12 +72,18 @@ func (l *Log) RetireDictionaries(edition uint64) error {
 
 // RetireAfterDrop does the same, once a wait is over, for those that the log has at the first call after a drop. Neither a restart nor
 // a later drop puts that off, and a clock that steps back adds at most two more waits.
-func (l *Log) RetireAfterDrop(now time.Time, wait time.Duration) error {
+//
+// A log that has dropped nothing may have been filled after others had, and so have their dictionaries. The first call that says so counts as a drop.
+func (l *Log) RetireAfterDrop(now time.Time, wait time.Duration, droppedElsewhere bool) error {
+	tally := l.Tally()
+	if tally == 0 && droppedElsewhere {
+		tally = math.MaxUint64
+	}
 	l.retiring.Lock()
 	defer l.retiring.Unlock()
 	switch r := *l.retired.Load(); {
-	case len(r.waiting) == 0 && r.Tally != l.Tally(), r.Due > now.Add(2*wait).UnixMicro():
-		r.Tally, r.waiting, r.Due = l.Tally(), l.allDictionaries(), now.Add(wait).UnixMicro()
+	case len(r.waiting) == 0 && tally != 0 && r.Tally != tally, r.Due > now.Add(2*wait).UnixMicro():
+		r.Tally, r.waiting, r.Due = tally, l.allDictionaries(), now.Add(wait).UnixMicro()
 		if len(r.waiting) > 0 {
 			return l.saveRetired(&r)
 		}

@@ -72,16 +72,33 @@ func TestDictionariesRetireOneWaitAfterTheFirstDrop(t *testing.T) {
 			must(t, err)
 			must(t, l.Adopt())
 		}
-		must(t, l.RetireAfterDrop(began.Add(step.minute*time.Minute), time.Hour))
+		must(t, l.RetireAfterDrop(began.Add(step.minute*time.Minute), time.Hour, false))
 		fs = fs.Crash(nil)
 		if l = open(t, fs); l.isRetired(used.ID()) != step.retired {
 			t.Fatalf("at minute %d, retired is %v", step.minute, !step.retired)
 		}
 	}
 	for hour, waits := range []bool{true, false, false} { // the second drop has a wait of its own
-		must(t, l.RetireAfterDrop(began.Add(time.Duration(2+hour)*time.Hour), time.Hour))
+		must(t, l.RetireAfterDrop(began.Add(time.Duration(2+hour)*time.Hour), time.Hour, false))
 		if got := l.retired.Load().Due != 0; got != waits {
 			t.Errorf("at hour %d, waiting is %v", 2+hour, got)
+		}
+	}
+}
+
+func TestALogThatWasFilledAfterADropRetiresItsDictionariesOnce(t *testing.T) {
+	fs, began := disktest.New(), time.Unix(1<<30, 0)
+	l, used := open(t, fs), pack.Train(packtest.Blocks(98, 50))
+	l.StartPacking()
+	writeClaims(t, l, 1, 10, used)
+	for hour, step := range []struct{ elsewhere, waits, retired bool }{
+		{}, {elsewhere: true, waits: true}, {elsewhere: true, retired: true}, {elsewhere: true, retired: true}, {retired: true}, {elsewhere: true, retired: true},
+	} {
+		must(t, l.RetireAfterDrop(began.Add(time.Duration(hour)*time.Hour), time.Hour, step.elsewhere))
+		fs = fs.Crash(nil)
+		l = open(t, fs)
+		if waits, retired := l.retired.Load().Due != 0, l.isRetired(used.ID()); waits != step.waits || retired != step.retired {
+			t.Errorf("at hour %d, waiting is %v and retired is %v", hour, waits, retired)
 		}
 	}
 }

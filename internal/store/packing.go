@@ -94,7 +94,7 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 		return false, nil
 	} else if err := p.retire(); err != nil {
 		return false, err
-	} else if err := s.log.RetireAfterDrop(time.Now(), max(leastRetireWait, time.Duration(s.now().ledger.Held())*retireWaitPerClaim)); err != nil {
+	} else if err := s.log.RetireAfterDrop(time.Now(), max(leastRetireWait, time.Duration(s.now().ledger.Held())*retireWaitPerClaim), p.droppedElsewhere()); err != nil {
 		return false, err
 	}
 	pace := blocklog.Pace{Idle: p.idle(), Workers: p.workers, Widen: s.options.Widen}
@@ -135,6 +135,12 @@ func (p *logPacker) retire() error {
 		p.retiredFor = now
 	}
 	return err
+}
+
+// droppedElsewhere reports whether the lab may have dropped claims, once the store has been filled and so has the dictionaries that came with that.
+func (p *logPacker) droppedElsewhere() bool {
+	r := p.store.manifest.Record()
+	return r.Node.Trusted && (p.store.hasLapsed(0) || r.Abandoned != 0)
 }
 
 func (p *logPacker) idle() bool {
