@@ -15,6 +15,16 @@ Found by a model that tested from outside. A site that is cut off goes on giving
 The 41 are from the 4 s in which the site cannot yet know that it is cut off. With three nodes of five merely down, the other two gave no 201 of 200, though two disks are all that one promises.
 So the rule costs availability and makes no new promise true. It was not kept.
 
+**A second attempt.** To close those 4 s, we had each 201 wait until the node had heard from 45% of the lab since the publish, as a fresh read does. On real processes:
+
+| The lab | With the rule |
+| --- | --- |
+| Two nodes of five are cut off and destroyed | They give 202, so no 201 is lost. |
+| Two of four, or three of five | The 201 is still lost. |
+| Three of five are merely down | Five publishes of five get 202 after 2 s, where all now get 201. |
+
+A site that is cut off sees just what it would if the others were down. So any rule that saves its 201s takes them from a lab with as many dead machines. This one was not kept either.
+
 **Still open.** To outlast any minority, each 201 would have to wait for a majority's flushes, and an even split would give none.
 
 Its case is `test/open/1022-without-zones-a-lost-site-takes-its-201s.py`.

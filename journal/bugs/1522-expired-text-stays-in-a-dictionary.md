@@ -28,4 +28,17 @@ With the fix undone at cd7f4c3e, the first failed. The second failed without the
 
 **What is left (1522c).** The text stays on a node for that wait. A folder that saved the claims before they expired keeps it, even after forgetting, so only a new folder is free of it.
 
+### Two attempts at the folder
+
+Each made the case hold. We measured a folder of 30,000 claims with sentences of this journal as bodies, through three drops of 200 claims, with a run before and after each.
+
+| A run | MB at first | After each drop |
+| --- | --- | --- |
+| As now | 6.1 | 6.2, 6.2, 6.2 |
+| Fetches all again, with a new dictionary, once any claim has expired | 7.9 | 16.9, 24.1, 31.4 |
+| Uses no dictionary, and fetches a section again once any of its claims has expired | 18.0 | 18.0, 18.1, 18.2 |
+
+The first adds a copy of the lab at each drop, and makes a run that is meant for every few minutes take a core-hour at 200 million claims. The second triples every backup, and does nothing for the dictionaries that a folder already has.
+A folder that fills its disk saves nothing more, so neither was kept.
+
 Its case is `test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py`.
