@@ -54,14 +54,33 @@ func (r *Registry) KeepBundle() error {
 	return r.keepBundle(r.View())
 }
 
-// KeepFirstBundle is KeepBundle for a folder of records that is not open, and so replaces no earlier copy.
+// KeepFirstBundle is KeepBundle for a folder of records that is not open. It adds to an earlier copy, and takes nothing from that.
 func KeepFirstBundle(fsys disk.FS, dir string) error {
 	kept, bundled, _ := recordFolder{fs: fsys, dir: dir}.readKept() // with no bundle there is nothing to keep
-	if len(kept) > 0 || len(bundled) == 0 {
-		return nil
+	both, err := joinRecordFiles(bundled, kept)
+	if err == nil && !bytes.Equal(both, kept) {
+		err = disk.WriteAtomic(fsys, filepath.Join(dir, keptFile), both)
 	}
-	if err := disk.WriteAtomic(fsys, filepath.Join(dir, keptFile), bundled); err != nil {
+	if err != nil {
 		return fmt.Errorf("keeping a copy of the bundle's records: %w", err)
 	}
 	return nil
+}
+
+// joinRecordFiles returns the content of a file with the records of both. That is kept itself unless the bundle is sound, of the same lab, and has more.
+func joinRecordFiles(bundled, kept []byte) ([]byte, error) {
+	authority, records, bundleDamage := decodeRecordFile(bundled)
+	theirs, earlier, keptDamage := decodeRecordFile(kept)
+	all := union(records, earlier)
+	switch {
+	case len(kept) == 0, keptDamage != nil && bundleDamage == nil:
+		return bundled, nil
+	case bundleDamage != nil || theirs != authority || len(all) == len(earlier):
+		return kept, nil
+	}
+	encoded := make([][]byte, len(all))
+	for i, r := range all {
+		encoded[i] = r.encoded
+	}
+	return encodeRecordFile(authority, encoded)
 }

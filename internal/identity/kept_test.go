@@ -71,3 +71,40 @@ func TestTheBundleOfANewFoundingTakesAwayNoRecordOfAFolderThatKeptNone(t *testin
 		t.Error("the next such bundle would write over this one")
 	}
 }
+
+// An earlier release does not renew the copy when its node is rekeyed.
+func TestTheBundleOfANewFoundingTakesAwayNoRecordOfAFolderWhoseCopyIsStale(t *testing.T) {
+	lab := identitytest.NewLab(t)
+	lab.AddAgent("first", "n")
+	fsys, rng := bundle(t, lab), rand.New(rand.NewPCG(1, 2))
+	want := open(t, fsys).View().Issued() + 2
+	if err := open(t, fsys).KeepBundle(); err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{identity.BundledFile, identity.RefoundedFile} {
+		again := identity.NewRegistry(lab.Authority.Public())
+		add(t, again, lab.AddAgent(file, "n").Record())
+		content, err := again.Bundled()
+		if err == nil {
+			err = disk.WriteAtomic(fsys, recordsDir+"/"+file, content)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	check := func(folder disk.FS) {
+		if got := open(t, folder).View().Issued(); got != want {
+			t.Fatalf("it has %d records of %d", got, want)
+		}
+	}
+	fsys.SetHook(func(disktest.Op) error { check(fsys.Crash(rng)); return nil })
+	if err := identity.SettleBundle(fsys, recordsDir); err != nil {
+		t.Fatal(err)
+	}
+	fsys.SetHook(nil)
+	check(fsys)
+	if err := open(t, fsys).KeepBundle(); err != nil {
+		t.Fatal(err)
+	}
+	check(fsys)
+}

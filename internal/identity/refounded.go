@@ -25,11 +25,16 @@ func readBundle(fsys disk.FS, dir string) (sig.PublicKey, []*record, error) {
 	case moreErr != nil || err != nil || theirs != authority:
 		return theirs, more, moreErr
 	}
+	return authority, union(more, records), nil
+}
+
+// union returns some records, and then those of others that are not among them.
+func union(records, others []*record) []*record {
 	held := map[claim.EnrolmentID]bool{}
-	for _, r := range more {
+	for _, r := range records {
 		held[r.id] = true
 	}
-	return authority, append(more, slices.DeleteFunc(records, func(r *record) bool { return held[r.id] })...), nil
+	return append(records, slices.DeleteFunc(slices.Clone(others), func(r *record) bool { return held[r.id] })...)
 }
 
 // SettleBundle makes the RefoundedFile of dir, if it has one, its BundledFile.
