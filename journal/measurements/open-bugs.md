@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 93 open bugs, worst kind first, and 90 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 89 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -49,9 +49,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
 | Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
-| Wrong answer | [5191](../bugs/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md) | A claim that its key has withdrawn counts again when its run is imported. | [5191](../../test/open/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.py) |
-| Wrong answer | [5500](../bugs/5500-a-retraction-of-anothers-claim-gets-201.md) | A retraction of another agent's claim gets 201 if that claim arrives in the middle of the call. | [5500](../../test/open/5500-a-retraction-of-anothers-claim-gets-201.py) |
-| Wrong answer | [5560](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An unchanged JSON Lines file that is imported again while its node refills is dated anew: its resolve closes a regression, and its sighting reopens a fixed bug. | [5560](../../test/open/5560-an-import-on-a-refilling-node-resolves-again.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
@@ -61,6 +58,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Page | [4694](../bugs/4694-an-upgrade-makes-a-pager-skip.md) | Under a policy, the upgrade from de97a1f makes a stopped pager skip a rise and a fall whose claims are all held. | [4694](../../test/open/4694-an-upgrade-makes-a-pager-skip.py) |
 | Page | [5032b](../bugs/5032-a-conclusions-numbers-change-under-one-version.md) | A conclusion that has lost one of three branches loses another, and keeps its version, so a moved pager pages a closed bug again. | [5032b](../../test/open/5032b-a-second-lost-branch-keeps-a-conclusions-version.py) |
 | Page | [4271c](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses a bug that a heal brings during a restore, if its node has restarted during the split. | [4271c](../../test/open/long/4271c-a-restarted-node-takes-a-heal-for-a-restore.py) |
+| Page | [5903](../bugs/5903-a-joined-pager-misses-a-fall-after-its-group-parts.md) | A joined pager that is away while a group parts misses the fall of the finding that it had paged, and then its new rise. | [5903](../../test/open/5903-a-joined-pager-misses-a-fall-and-a-rise-after-its-group-parts.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
@@ -87,8 +85,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [5533](../bugs/5533-going-back-and-forward-makes-backups-fail.md) | Going back to de97a1f for a moment, and upgrading again, makes every later backup fail under a policy, with nothing lost. | [5533](../../test/open/5533-going-back-and-forward-makes-backups-fail.py) |
-| Hang or refusal | [5530](../bugs/5530-abandon-leaves-a-lost-lab-without-reads.md) | In a lab that has lost every disk, `restore --abandon` exits 0, and the lab still answers no reads | [5530](../../test/open/5530-abandon-leaves-a-lost-lab-without-reads.py) |
-| Hang or refusal | [5532](../bugs/5532-exports-fail-after-a-restore-through-an-old-node.md) | After a half-upgraded lab is restored through a node of de97a1f, exports fail, also once the upgrade is done | [5532](../../test/open/5532-exports-fail-after-a-restore-through-an-old-node.py) |
+| Hang or refusal | [6182](../bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md) | A follower that is killed in the middle of a batch stops with 410, if a claim that it printed then expires before it is back. | [6182](../../test/open/6182-a-killed-follower-stops-for-a-claim-that-it-printed.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
@@ -100,7 +97,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Other | [K43](../bugs/K43-a-starved-heal-receives-too-many-bytes.md) | `TestHeal/tree` failed 37 of 45 runs on starved cores, by its bytes. | [K43](../../test/open/long/K43-a-starved-heal-receives-too-many-bytes.py) |
 | Other | [4733](../bugs/4733-a-waiter-that-left-delays-a-finding.md) | `next` withholds a finding from its only verifier, for up to a whole patience, on behalf of an agent that asked once and left. | [4733](../../test/open/4733-a-finding-is-kept-for-a-verifier-that-has-left.py) |
 | Other | [4924](../bugs/4924-conclusions-are-slower-to-evaluate.md) | The rules of level 4 make findings with conclusions slower to evaluate, so a new watch takes three to four times as long to name what stands. | [4924](../../test/open/long/4924-conclusions-are-slower-to-evaluate.py) |
-| Other | [5531](../bugs/5531-a-lone-nodes-rekey-overwrites-its-settings.md) | The remedy for the lost key of a lone node overwrites its settings.toml, in silence | [5531](../../test/open/5531-a-lone-nodes-rekey-overwrites-its-settings.py) |
 | Test | [1920](../bugs/1920-a-view-under-the-next-address.md) | `TestAStackTraceKeepsEveryLine` had a CI run refused. Its message was lost, and 80 reruns passed. | None |
 | Test | [5402](../bugs/5402-two-stages-of-ci-starve-each-other.md) | `TestExpiryThroughAllFaults` and `TestAvailability` fail if other work shares CI's machine. | None |
 | Test | K41 | `TestSearchTakesIDsAsTheyArePasted` failed once in CI. | None |
@@ -186,6 +182,9 @@ These come from those who tested the fixes:
 - `returns.go` and `total.go` in `test/checker` look only at a conclusion's roots, and so may raise a false alarm at level 4.
 - `TestSwitchesChangeNothingWhileAllAreOn` once gave two traces, at 2906e82b. 3f450bef then took random names out of an order, and 300 runs have since given one trace.
 - [5152](../bugs/5152-a-full-node-stays-full-if-its-commit-does-not-fit.md)'s node stayed short of room in one run of eight after its fix.
-- 5560 may show with no fault on a new ephemeral node. A line with its own `line` may resolve again at each import.
 - After a lost lab is restored from an export, backups into its old folder call expired claims lost.
-- A batch's moved resolves are kept by date, not by finding, so one finding's may become another's `after_resolve`.
+- On 14 starved cores, two fault tests ended with a watch whose last word on some findings was out of date. Their nodes were refusing lists as too slow, so it may only have been late.
+- Under load, a `sort=count&open=true` list sometimes lacked a finding that matched before and after. That fits a dip between pages, and a direct test held.
+- After a 410 in mid-stream, both clients may keep an id from which the `~` restart loses its place.
+- One `finalize` succeeded a second after a node of 0.3.0 came back with a full disk, and that node stopped.
+- If the first commit after a rebuild fails, each later drop may start another rebuild.
