@@ -328,6 +328,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [K32. A cut during a burst stops reads](bugs/K32-a-cut-during-a-burst-stops-reads.md)
 - [K33. 200 million claims were never run](bugs/K33-200-million-claims-were-never-run.md)
 - [K34. Killing a tenth of a lab delays the rest (open)](bugs/K34-killing-a-tenth-delays-the-rest.md)
+- [K35. Reads do not always go on in an even split (open)](bugs/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.md)
 - [K36. Replacing a crowded fleet refuses reads (open)](bugs/K36-replacing-a-crowded-fleet-refuses-reads.md)
 - [K37. The onset of an overload refuses reads (open)](bugs/K37-the-onset-of-an-overload-refuses-reads.md)
 - [K38. A drop ends an export or a paged list](bugs/K38-a-drop-ends-an-export-or-a-list.md)
@@ -1292,19 +1293,33 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5171. `upgrade finalize` misses a node whose system disk is full](bugs/5171-finalize-misses-a-node-whose-system-disk-is-full.md)
 - [5172. The remedy for a lone key destroys enrolments](bugs/5172-the-remedy-for-a-lone-key-destroys-enrolments.md)
 - [5190. A repeat of a later retracted claim is published again](bugs/5190-a-repeat-of-a-later-retracted-claim-is-published-again.md)
-- [5191. A claim that its key withdrew does not spend its run](bugs/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md)
+- [5191. A claim that its key withdrew came back in an import](bugs/5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md)
 - [5340. A lone node that is backed up, and keeps crashing, expires nothing](bugs/5340-a-lone-node-that-crashes-expires-nothing.md)
 - [5360. A damaged key file names no remedy](bugs/5360-a-damaged-key-file-names-no-remedy.md)
 - [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
 - [5401. A foreign event id could fit a gap in the log](bugs/5401-a-foreign-event-id-fitted-a-gap.md)
 - [5402. Two stages of CI starve each other on a busy machine](bugs/5402-two-stages-of-ci-starve-each-other.md)
-- [5500. A retraction of another's claim gets 201](bugs/5500-a-retraction-of-anothers-claim-gets-201.md)
+- [5500. A retraction of another agent's claim got 201](bugs/5500-a-retraction-of-anothers-claim-gets-201.md)
 - [5530. `restore --abandon` leaves a lost lab without reads](bugs/5530-abandon-leaves-a-lost-lab-without-reads.md)
 - [5531. The remedy for a lone node's key overwrites its settings](bugs/5531-a-lone-nodes-rekey-overwrites-its-settings.md)
 - [5532. Exports fail after a restore through a node of de97a1f](bugs/5532-exports-fail-after-a-restore-through-an-old-node.md)
 - [5533. Going back a release and forward again makes backups fail](bugs/5533-going-back-and-forward-makes-backups-fail.md)
-- [5560. An import on a refilling node resolves again](bugs/5560-an-import-on-a-refilling-node-resolves-again.md)
+- [5560. An import on a refilling node resolved again](bugs/5560-an-import-on-a-refilling-node-resolves-again.md)
 - [5880. A pending retraction in another finding refuses a retry](bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md)
+- [5900. An import reopened a bug once its file's other lines had expired](bugs/5900-an-import-reopened-a-bug-once-other-lines-had-expired.md)
+- [5901. A refused line at the end of a round was dated anew](bugs/5901-a-refused-line-at-the-end-of-a-round-was-dated-anew.md)
+- [5902. A line with `"line": null` resolved again](bugs/5902-a-line-with-a-null-line-resolved-again.md)
+- [5903. A joined pager that is behind misses a fall and a rise after its group parts](bugs/5903-a-joined-pager-misses-a-fall-after-its-group-parts.md)
+- [5930. A `finalize` that fails raises the lab later](bugs/5930-a-failed-finalize-raises-the-lab-later.md)
+- [5931. A retry after a refill hides a lost claim from exports](bugs/5931-a-retry-after-a-refill-moves-the-note-back.md)
+- [5932. A node that refills after a drop keeps expired text](bugs/5932-a-refilled-node-keeps-expired-text.md)
+- [5935. A batch's moves in one finding kept another open](bugs/5935-one-findings-moves-kept-another-open.md)
+- [5960. A pager that was behind paged a finding after reporting it as expired](bugs/5960-a-slow-pager-pages-an-expired-finding.md)
+- [6140. Two tests did not wait for an open store](bugs/6140-two-tests-did-not-wait-for-an-open-store.md)
+- [6181. A joined pager never reported that a bug had expired](bugs/6181-a-joined-pager-misses-an-expiry.md)
+- [6182. A killed follower stops for a claim that it had printed](bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md)
+- [6200. A crash brought back what a node had owed](bugs/6200-a-crash-brings-back-what-a-node-owed.md)
+- [6201. A test assumed that a pending claim has at most two holders](bugs/6201-a-test-assumed-few-holders.md)
 
 ### Reviews and whole-lab checks
 
