@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/arrivals"
 )
 
 // datingNode is a publisher with two agents, on a simulated clock.
@@ -25,7 +26,13 @@ type caughtUp struct{}
 func (caughtUp) Now() time.Time { return time.Now() }
 func (caughtUp) InSync() bool   { return true }
 
-func withDatingNode(t *testing.T, test func(*datingNode)) {
+type filling struct{ caughtUp }
+
+func (filling) InSync() bool { return false }
+
+func withDatingNode(t *testing.T, test func(*datingNode)) { withDatingNodeIn(t, caughtUp{}, test) }
+
+func withDatingNodeIn(t *testing.T, state arrivals.Lab, test func(*datingNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		lab, peer, n := identitytest.NewLab(t), fullPeer{make(chan struct{})}, &datingNode{t: t}
 		close(peer.room)
@@ -36,7 +43,7 @@ func withDatingNode(t *testing.T, test func(*datingNode)) {
 			t.Fatal(err, addErr)
 		}
 		n.Store.SignersChanged()
-		n.Store.FollowLab(caughtUp{})
+		n.Store.FollowLab(state)
 		time.Sleep(time.Microsecond)
 		test(n)
 	})
@@ -180,4 +187,19 @@ func TestAMovedSightingIsFoundOnceItsGroupHasParted(t *testing.T) {
 			n.t.Errorf("it gave %v, and then %v", moved, again)
 		}
 	})
+}
+
+func TestANodeInItsFirstFillKnowsWhichResolvesItHadHeard(t *testing.T) {
+	for name, crash := range map[string]claim.Claim{"sighting": sighting, "log": logOf("1")} {
+		withDatingNodeIn(t, filling{}, func(n *datingNode) {
+			fix := resolveOf(n.say(n.ann, in(0, sighting)))
+			before := in(0, sighting)
+			time.Sleep(time.Second)
+			n.say(n.bob, in(time.Minute, fix))
+			n.say(n.ann, before)
+			n.want("after a sighting from before the resolve came", 1, 0)
+			n.say(n.ann, in(0, crash))
+			n.want("after a later "+name, 1, 1)
+		})
+	}
 }

@@ -231,7 +231,7 @@ func (q *Queries) HeardBy(at uint64) (func(Dated) bool, error) {
 
 // acceptedBy returns a seq below which this node is sure to have had every claim by a time of its present clock.
 func (v *View) acceptedBy(at uint64) (uint64, error) {
-	point, _ := v.Arrivals.Around(time.UnixMicro(int64(at)))
+	point := v.Arrivals.Reached(time.UnixMicro(int64(at)))
 	mark, err := v.MarkBefore(point.End)
 	return mark.Claims, err
 }
