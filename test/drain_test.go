@@ -113,9 +113,14 @@ func TestASecondCopyIsVoidOnceItsDiskIsWiped(t *testing.T) {
 	same(t, "drained with its peer gone", drains(t, l, 0, 7*time.Second), false)
 	l.Start(1)
 	same(t, "drained", drains(t, l, 0, lab.Patience), true)
-	l.Kill(0, 1)
+	l.Kill(0)
+	refilled := l.Status(1).State == httpapi.Ready // a drain waits for the copies, which their holder has before it records its refill
+	l.Kill(1)
 	l.Wipe(0)
 	l.Start(0, 1)
+	if !refilled {
+		l.Found(1, "--again")
+	}
 	l.AwaitAgreed(0, 1)
 	wantHeld(a, a.name, stored)
 }
