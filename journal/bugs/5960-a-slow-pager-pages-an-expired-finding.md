@@ -9,6 +9,8 @@ A pager with a slow `--exec` was moved while its 60 bugs expired over several dr
 - It was left out if the call for the status failed.
 - The rise was believed unless its own horizon was earlier. It is the same if only the far horizon moves, or if the event is sent after the drop. A second record had this.
 
+The last was also reported as 5963.
+
 **Fix.** The horizon is read after each 404, and a failure that may pass is tried again. A rise that has no later claim than a fall that was asked after, and has one from before the horizon,
 makes the pager ask once more. It is left out if the finding is still down, with fewer claims. Versions alone cannot decide, since old claims may come back after a split.
 
