@@ -71,3 +71,12 @@ func TestNoValueOfLineMakesAResolveNew(t *testing.T) {
 		equal(t, "the open count with "+value, must(n.ann.Finding(t.Context(), bug.Finding)).OpenCount, 1)
 	}
 }
+
+func TestAStatementKeepsItsDateThoughNoLineOfItsRoundIsHeld(t *testing.T) {
+	n, finding := newTestNode(t).atCountingLevel(), claim.FindingOf("bug", "v", "").String()
+	seen, fix := toJSON(client.Request{Kind: client.Observe, Finding: finding}), toJSON(client.Request{Kind: client.Resolve, Finding: finding})
+	path := writeLines(t, lastWeek, seen+strings.Repeat("\n"+`{"kind":"none"}`, 3999), toJSON(observe("bug", "v")), fix)
+	equal(t, "the sighting and the bad lines", n.importFile(path).Refused, 4000)
+	n.importFile(path)
+	equal(t, "the open count", must(n.ann.Finding(t.Context(), finding)).OpenCount, 0)
+}

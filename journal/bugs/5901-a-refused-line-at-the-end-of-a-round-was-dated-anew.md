@@ -4,8 +4,8 @@ Found by a model that tested from outside, before any release had it. Line 4,000
 
 **Cause.** A line that is not held takes its date from a later one that is. The import looked for that only in the same round of 4,000 lines.
 
-**Fix.** If a round's last line is not held, the import reads the rest of the file ahead, once, and notes the date of each round. It does so if the file is known, may have expired, or has a retraction or a resolve in that round.
+**Fix.** If a round's last line is not held, the import reads the rest of the file ahead, once, and notes the date of each round.
 
 **Test.** `TestALineKeepsItsDateByOneOfALaterRound`.
 
-**Cost.** Such a file is parsed twice, and the parents of its retractions and resolves are read twice.
+**Cost.** A new file is parsed twice, and the parents of its retractions and resolves are read twice.

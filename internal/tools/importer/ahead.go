@@ -23,8 +23,7 @@ type ahead struct {
 
 // dateAfter returns the date that an earlier import gave the line after the round in hand, or the zero time if nothing shows one or no line needs it.
 func (e *earlier) dateAfter(ctx context.Context, node *client.Client, lines []*parsed) (_ time.Time, err error) {
-	suspected := e.imported || e.mayHaveExpired || slices.ContainsFunc(lines, (*parsed).ends)
-	if e.ends == nil && e.again != nil && suspected && lines[len(lines)-1].held == nil {
+	if e.ends == nil && e.again != nil && lines[len(lines)-1].held == nil {
 		err = e.readAhead(ctx, node)
 	}
 	return e.ends[e.round], err
