@@ -1310,12 +1310,19 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5901. A refused line at the end of a round was dated anew](bugs/5901-a-refused-line-at-the-end-of-a-round-was-dated-anew.md)
 - [5902. A line with `"line": null` resolved again](bugs/5902-a-line-with-a-null-line-resolved-again.md)
 - [5903. A joined pager that is behind misses a fall and a rise after its group parts](bugs/5903-a-joined-pager-misses-a-fall-after-its-group-parts.md)
+- [5904. An import into a joined bug holds up every page](bugs/5904-an-import-into-a-joined-bug-holds-up-every-page.md)
 - [5930. A `finalize` that fails raises the lab later](bugs/5930-a-failed-finalize-raises-the-lab-later.md)
 - [5931. A retry after a refill hides a lost claim from exports](bugs/5931-a-retry-after-a-refill-moves-the-note-back.md)
 - [5932. A node that refills after a drop keeps expired text](bugs/5932-a-refilled-node-keeps-expired-text.md)
+- [5933. A slow pull of few large claims is never replaced](bugs/5933-a-slow-pull-of-few-large-claims.md)
+- [5934. A stale copy of the bundle lets a new founding destroy enrolments](bugs/5934-a-stale-kept-file-loses-enrolments.md)
 - [5935. A batch's moves in one finding kept another open](bugs/5935-one-findings-moves-kept-another-open.md)
 - [5960. A pager that was behind paged a finding after reporting it as expired](bugs/5960-a-slow-pager-pages-an-expired-finding.md)
+- [5964. A kill undoes a drop that readers have seen](bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md)
+- [5965. On a refilling node, a fast resolve hid a sighting](bugs/5965-a-refilling-node-let-a-fast-resolve-hide-a-sighting.md)
+- [5990. A refused first round was dated anew](bugs/5990-a-refused-first-round-was-dated-anew.md)
 - [6140. Two tests did not wait for an open store](bugs/6140-two-tests-did-not-wait-for-an-open-store.md)
+- [6141. Two tests took a refill for recorded](bugs/6141-two-tests-took-a-refill-for-recorded.md)
 - [6181. A joined pager never reported that a bug had expired](bugs/6181-a-joined-pager-misses-an-expiry.md)
 - [6182. A killed follower stops for a claim that it had printed](bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md)
 - [6200. A crash brought back what a node had owed](bugs/6200-a-crash-brings-back-what-a-node-owed.md)
