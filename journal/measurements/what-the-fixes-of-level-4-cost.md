@@ -38,3 +38,18 @@ The same load with `--runs 0.3`, on a lab of 16 from `cluster init` with two cor
 
 The slow run waited 26 s for the host's cores, and the others 4 s at most. A claim takes a sixth more CPU. About half of that came with the second flush.
 The rest was not traced. By reading, a publish with a run now looks up its finding, and each 201 writes a note of the last claim that was called stored. None of it was tuned.
+
+## At 089942c0
+
+The first load again, three times each in turn. No run waited more than 0.4 s for the host's cores.
+
+| | de97a1f | 089942c0 |
+| --- | --- | --- |
+| CPU a claim a node, µs | 92 (91-99) | 114 (111-118) |
+| A 201 at the median, ms | 3.7 (3.5-4.1) | 6.3 (6.0-6.6) |
+| Counted on a node at the median, ms | 37 (36-37) | 39 (39-40) |
+| Counted on a node at p99, ms | 92 (90-106) | 93 (92-98) |
+| Private memory, MiB | 46 | 47 |
+
+That is 23% more CPU. The figure of 114 µs is what 6844574e and 7c23a653 gave, but de97a1f ran faster this time, so a few per cent may be new.
+Since then each 201 has come to take a lock, and to add its claim to a list of the latest that were called stored. The disk was not measured again.
