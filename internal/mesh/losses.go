@@ -9,11 +9,15 @@ import (
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/copies"
 	"tallowreach.example/echomem/internal/mesh/losses"
+	"tallowreach.example/echomem/internal/pause"
 )
 
 func (m *Mesh) lossesConfig() (c losses.Config) {
 	c.Held, c.Lacks = m.store.Manifest().Record().Losses, m.lacks
 	c.Save = func(known []manifest.Loss) error {
+		if i := slices.IndexFunc(known, func(loss manifest.Loss) bool { return loss.GivenUp != 0 }); i >= 0 {
+			m.stored.erase(known[i].Covers) // the list outlasts a wipe, and this word does not
+		}
 		return m.store.Remember(func(r *manifest.Record) { r.Losses = known })
 	}
 	return c
@@ -63,8 +67,8 @@ func (m *Mesh) noteStored(ids []claim.ID, kept []copies.Safety) {
 	}
 }
 
-// recallStored has a node whose log may have lost claims look for those. The list goes with the note, so a folder that begins anew has neither.
-func (m *Mesh) recallStored(c *Config) {
+// openStored returns the noted claim, and then the listed ones. The list goes with the note, so a folder that begins anew has neither.
+func (m *Mesh) openStored(c *Config) (stored []manifest.Loss) {
 	var last manifest.Loss
 	if noted := m.store.Manifest().Found().Outer.Flushed; noted != nil {
 		last = noted.Stored
@@ -72,12 +76,30 @@ func (m *Mesh) recallStored(c *Config) {
 	if seq, held, _ := m.store.SeqOf(last.ID); held {
 		m.lastStored.advance(seq, func() {})
 	}
-	var listed []manifest.Loss
-	m.stored, listed = openStoredList(c.FS, c.Dir, last.At != 0)
-	if c.AssumeReady {
+	if m.stored, stored = openStoredList(c.FS, c.Dir, last.At != 0); last.At == 0 {
+		return nil
+	}
+	return slices.Insert(stored, 0, last)
+}
+
+// recallStored has a node whose log may have lost claims look for those.
+func (m *Mesh) recallStored(stored []manifest.Loss, assumeReady bool) {
+	r := m.store.Manifest().Record()
+	looking := slices.ContainsFunc(r.Losses, func(loss manifest.Loss) bool { return loss.GivenUp == 0 }) // those are only the first few
+	if assumeReady {
 		m.giveUpLosses()
-	} else if last.At != 0 && (m.store.Manifest().Doubt() != nil || m.store.Manifest().Record().Lost) {
-		m.input(func(now time.Duration) { m.machine.Losses(now).Recall(slices.Insert(listed, 0, last)) })
+	} else if stored != nil && (m.store.Manifest().Doubt() != nil || r.Lost || looking) {
+		m.input(func(now time.Duration) { m.machine.Losses(now).Recall(stored) })
+	}
+}
+
+// tendStored keeps the list free of claims that may have expired. A wipe takes all other word of that.
+func (m *Mesh) tendStored() {
+	for erased := uint64(0); pause.For(m.ctx, time.Second) == nil; {
+		if horizon := max(m.collector.Cut().Horizon, m.collector.Abandoned()); horizon != erased {
+			m.stored.erase(func(loss manifest.Loss) bool { return loss.ID.Clock() < horizon })
+			erased = horizon
+		}
 	}
 }
 

@@ -43,15 +43,39 @@ func openStoredList(fsys disk.FS, dir string, keep bool) (l *storedList, stored 
 		_ = fsys.Remove(l.path)
 		return l, nil
 	}
-	content, _ := disk.ReadFile(fsys, l.path)
+	l.each(func(number uint64, loss manifest.Loss) { stored, l.listed = append(stored, loss), max(l.listed, number+1) })
+	return l, stored
+}
+
+// each calls fn with the sound entries.
+func (l *storedList) each(fn func(number uint64, loss manifest.Loss)) {
+	content, _ := disk.ReadFile(l.fs, l.path)
 	for i := range min(len(content)/storedBytes, mostListed) {
 		entry := content[i*storedBytes:][:storedBytes]
 		number, loss := binary.LittleEndian.Uint64(entry), manifest.Loss{At: binary.LittleEndian.Uint64(entry[8:]), ID: claim.ID(entry[16:])}
 		if slices.Equal(entry, appendStored(nil, number, loss)) {
-			stored, l.listed = append(stored, loss), max(l.listed, number+1)
+			fn(number, loss)
 		}
 	}
-	return l, stored
+}
+
+// erase takes out the claims that are no longer to be looked for.
+func (l *storedList) erase(over func(manifest.Loss) bool) {
+	if l.path == "" {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	file, err := l.fs.OpenFile(l.path, false)
+	if err != nil {
+		return
+	}
+	defer func() { _ = file.Close() }()
+	l.each(func(number uint64, loss manifest.Loss) {
+		if over(loss) {
+			_, _ = file.WriteAt(make([]byte, storedBytes), int64(number%mostListed*storedBytes))
+		}
+	})
 }
 
 func appendStored(b []byte, number uint64, loss manifest.Loss) []byte {

@@ -44,3 +44,14 @@ func TestTheListOfStoredClaimsKeepsTheLatestThroughRestartsAndDamage(t *testing.
 	want(false, nil)
 	want(true, nil)
 }
+
+func TestTheListOfStoredClaimsLosesOnlyThoseThatAreErased(t *testing.T) {
+	dir := t.TempDir()
+	l, _ := openStoredList(disk.OS, dir, true)
+	l.add(make([]claim.ID, mostListed+2), 7)
+	l.add([]claim.ID{{1}}, 8)
+	l.erase(manifest.Loss{GivenUp: 7}.Covers)
+	if _, stored := openStoredList(disk.OS, dir, true); !slices.Equal(stored, []manifest.Loss{{ID: claim.ID{1}, At: 8}}) {
+		t.Errorf("it lists %d claims", len(stored))
+	}
+}
