@@ -1,0 +1,9 @@
+# 6024. Exports fail if the upgraded node was down for a restore
+
+Found by a model that tested the fix of [5532](5532-exports-fail-after-a-restore-through-an-old-node.md) from outside. A half-upgraded lab lost every disk, and was restored through an old node before the upgraded one had started. Exports then failed.
+
+**Cause.** `restore` refuses an old node only while an upgraded one runs, since a dead machine must stop no restore.
+
+**Not fixed, and no fix was built.** The claim is truly lost, and the error names `found --again`, which gives it up.
+
+Its case is `test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py`.
