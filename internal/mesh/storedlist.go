@@ -43,7 +43,9 @@ func openStoredList(fsys disk.FS, dir string, keep bool) (l *storedList, stored 
 		_ = fsys.Remove(l.path)
 		return l, nil
 	}
-	l.each(func(number uint64, loss manifest.Loss) { stored, l.listed = append(stored, loss), max(l.listed, number+1) })
+	l.each(func(number uint64, loss manifest.Loss) {
+		stored, l.listed = append(stored, loss), max(l.listed, number+1)
+	})
 	return l, stored
 }
 
