@@ -32,11 +32,9 @@ func (e *earlier) dateAfter(ctx context.Context, node *client.Client, lines []*p
 func (e *earlier) readAhead(ctx context.Context, node *client.Client) error {
 	e.ends = map[int]time.Time{}
 	number := 0
-	var passed []int // the sizes of the rounds since the last with a held line
-	for round, err := range rounds(e.again) {
-		if number++; err != nil {
-			return err
-		} else if number <= e.round {
+	var passed []int                     // the sizes of the rounds since the last with a held line
+	for round := range rounds(e.again) { // an error ends them, and is told when the import itself gets there
+		if number++; number <= e.round {
 			continue
 		}
 		first, err := e.firstHeld(ctx, node, undatedOf(parse(round)))
