@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 89 open bugs, worst kind first, and 87 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 98 open bugs, worst kind first, and 95 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -14,6 +14,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | [4210b](../../test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py) |
 | Loss | [K6b](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two machines of three lose their stores and their manifests, an export to a new name succeeds without a claim that only they held. | [K6b](../../test/open/K6b-an-export-succeeds-after-two-machines-are-lost.py) |
 | Loss | [K7b](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if every node's disk is replaced meanwhile. | [K7b](../../test/open/K7b-a-backdated-claim-is-missed-once-every-disk-is-replaced.py) |
+| Loss | [6023](../bugs/6023-a-power-cut-takes-the-list-of-stored-claims.md) | A power cut takes the list of stored claims, so an export passes without a claim that got 201 | [6023](../../test/open/6023-a-power-cut-takes-the-list-of-stored-claims.py) |
 | Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
 | Hole | [1522c](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a backup folder's dictionary after they have expired and their snapshot is forgotten. | [1522c](../../test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py) |
@@ -49,6 +50,9 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
 | Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
+| Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |
+| Wrong answer | [5991](../bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) | A total takes a claim that its key withdrew, and the unchanged file that it stopped then counts. | [5991](../../test/open/5991-a-total-takes-the-claim-that-stops-an-import.py) |
+| Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | None |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
@@ -59,6 +63,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Page | [5032b](../bugs/5032-a-conclusions-numbers-change-under-one-version.md) | A conclusion that has lost one of three branches loses another, and keeps its version, so a moved pager pages a closed bug again. | [5032b](../../test/open/5032b-a-second-lost-branch-keeps-a-conclusions-version.py) |
 | Page | [4271c](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses a bug that a heal brings during a restore, if its node has restarted during the split. | [4271c](../../test/open/long/4271c-a-restarted-node-takes-a-heal-for-a-restore.py) |
 | Page | [5903](../bugs/5903-a-joined-pager-misses-a-fall-after-its-group-parts.md) | A joined pager that is away while a group parts misses the fall of the finding that it had paged, and then its new rise. | [5903](../../test/open/5903-a-joined-pager-misses-a-fall-and-a-rise-after-its-group-parts.py) |
+| Page | [5904](../bugs/5904-an-import-into-a-joined-bug-holds-up-every-page.md) | A joined pager works for half a millisecond or more on each claim of a linked subject, so one import holds up every other page. | [5904](../../test/open/long/5904-an-import-into-a-joined-bug-holds-up-every-page.py) |
+| Page | [5966](../bugs/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.md) | While one node is down, a joined pager holds back the fall of a finding that has expired. | [5966](../../test/open/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
@@ -86,6 +92,9 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [5533](../bugs/5533-going-back-and-forward-makes-backups-fail.md) | Going back to de97a1f for a moment, and upgrading again, makes every later backup fail under a policy, with nothing lost. | [5533](../../test/open/5533-going-back-and-forward-makes-backups-fail.py) |
 | Hang or refusal | [6182](../bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md) | A follower that is killed in the middle of a batch stops with 410, if a claim that it printed then expires before it is back. | [6182](../../test/open/6182-a-killed-follower-stops-for-a-claim-that-it-printed.py) |
+| Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
+| Hang or refusal | [6024](../bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md) | Exports fail after a restore through an old node, if the upgraded one was down for it | [6024](../../test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py) |
+| Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
@@ -188,3 +197,7 @@ These come from those who tested the fixes:
 - After a 410 in mid-stream, both clients may keep an id from which the `~` restart loses its place.
 - One `finalize` succeeded a second after a node of 0.3.0 came back with a full disk, and that node stopped.
 - If the first commit after a rebuild fails, each later drop may start another rebuild.
+- In one recorded run, a `--changes` pager missed a count that went 4, 3, 4 within half a second, after it had started afresh with a warning.
+- A node that learns in mid-run that its disk is old gives its start as `refilling_since`. An ephemeral node may lack an earlier import's claims, and not wait for them.
+- A refilling node's own missing claims may crowd out word of another node's loss, in a large lab.
+- `import --dry-run` accepts a line with its own `line`, which the import refuses.
