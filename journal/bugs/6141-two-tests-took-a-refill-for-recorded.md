@@ -15,3 +15,11 @@ If the kill comes between the two, every claim is there, but no disk is trusted,
 was killed. Otherwise the lab must come back unaided, as before. Either way it must hold all 20,000 claims. Waiting for the holder before the kill would have hidden a drain that ended early.
 
 The 188 other tests that we ran against the delayed program passed.
+
+## 6141b, which is open
+
+That wait is a bug of the product, and the test's branch only steps round it: after a drain has succeeded, the lab should need no operator. We have tried no fix.
+The one to try is for a holder to answer a drain only once it has recorded its refill. That must not hang a drain whose holders wait for a dead node.
+
+[Its case](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) fails in 3 runs of 3, with all claims held, but only on a patched program. We could not show it on the real one. Delaying the holder's writes to its manifest
+holds up the drain as well, since both wait for that file, and delaying those to `manifest.tmp` or `arrivals` showed nothing either.
