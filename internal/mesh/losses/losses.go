@@ -124,7 +124,13 @@ func (t *Table) checked(lacked map[claim.ID]bool) {
 		return looked && !lacks
 	})
 	t.Hear(t.recalled)
-	if len(t.known) > before {
+	isLacked := func(loss manifest.Loss) bool { return lacked[loss.ID] }
+	for _, loss := range t.heard {
+		if isLacked(loss) { // a recalled one, for which this look has made room
+			t.known = append(t.known, loss)
+		}
+	}
+	if t.heard = slices.DeleteFunc(t.heard, isLacked); len(t.known) > before {
 		t.announce()
 	}
 }
