@@ -27,6 +27,9 @@ import (
 
 // lab is a few nodes in this process, with real sockets, stores and signatures.
 type lab struct {
+	// keepPlain is that of the stores' options.
+	keepPlain func() bool
+
 	*identitytest.Lab
 	t  testing.TB
 	id claim.LabID
@@ -127,7 +130,7 @@ func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
 
 func (n *node) storeOptions() store.Options {
 	kept := manifest.Options{Dir: n.dir, Start: StartOf(n.dir, n.registry.View(), n.key.Name(), false)}
-	return store.Options{FS: n.fs, Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, HasPeers: n.hasPeers, Manifest: kept}
+	return store.Options{FS: n.fs, Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, HasPeers: n.hasPeers, KeepPlain: n.lab.keepPlain, Manifest: kept}
 }
 
 func (n *node) restart(assumeReady bool) {

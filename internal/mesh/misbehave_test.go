@@ -27,9 +27,14 @@ type rogue struct {
 // labWithRogue returns two running nodes and the last in rank, which the test plays.
 func labWithRogue(t *testing.T) (l *lab, honest []*node, enrolled *node) {
 	l = newLab(t, 3)
+	honest, enrolled = l.startWithRogue()
+	return l, honest, enrolled
+}
+
+func (l *lab) startWithRogue() (honest []*node, enrolled *node) {
 	l.start(l.nodes...)
 	l.nodes[2].stop()
-	return l, l.nodes[:2], l.nodes[2]
+	return l.nodes[:2], l.nodes[2]
 }
 
 // call connects to a node, and returns nil if that fails.
@@ -310,7 +315,9 @@ func heapInUse() uint64 {
 
 // It is not parallel, because it measures the whole process.
 func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
-	l, honest, enrolled := labWithRogue(t)
+	l := newLab(t, 3)
+	l.keepPlain = func() bool { return true } // or a store may be making a dictionary, which takes more than the limit here
+	honest, enrolled := l.startWithRogue()
 	child := enrolled.open(honest[0], wire.Tree)
 	var ids []claim.ID
 	for range 10 {
