@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 98 open bugs, worst kind first, and 95 have a case in `test/open`. After them come tests that fail by chance, checks that are
+There are 100 open bugs, worst kind first, and 99 have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -52,7 +52,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
 | Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |
 | Wrong answer | [5991](../bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) | A total takes a claim that its key withdrew, and the unchanged file that it stopped then counts. | [5991](../../test/open/5991-a-total-takes-the-claim-that-stops-an-import.py) |
-| Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | None |
+| Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | [5560b](../../test/open/5560b-a-file-that-is-dated-ahead-does-not-wait-for-a-refill.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
 | Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
@@ -95,6 +95,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
 | Hang or refusal | [6024](../bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md) | Exports fail after a restore through an old node, if the upgraded one was down for it | [6024](../../test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
+| Hang or refusal | [6052](../bugs/6052-the-noted-claim-that-was-given-up-stops-exports.md) | After a restore in mid-upgrade, a wipe still makes every export fail, if the node has stored nothing since. | [6052](../../test/open/6052-the-noted-claim-that-was-given-up-stops-exports.py) |
+| Hang or refusal | [6053](../bugs/6053-the-noted-claim-that-expired-passes-for-lost.md) | In mid-upgrade, a wiped node still takes an expired claim for lost, if it has stored nothing since. | [6053](../../test/open/6053-the-noted-claim-that-expired-passes-for-lost.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |

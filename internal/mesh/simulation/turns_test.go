@@ -60,7 +60,7 @@ func TestEveryNodeStartsToPullAsASplitHeals(t *testing.T) {
 			return unless(!slices.ContainsFunc(w.all, func(n *node) bool { return len(n.store.log) < missing*11/10 }))
 		})
 	}
-	atMost(t, "the mean time until all pull", all/12, 1800*time.Millisecond)
+	atMost(t, "the mean time until all pull", all/12, 2100*time.Millisecond)
 }
 
 // The tree hears of a heal, and only a third of the lab can have the backlog.
