@@ -290,6 +290,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
 - [A review of the tests that changed after 48e8207f](measurements/review-of-tests-changed-for-recorded-facts.md)
+- [A review of the tests that changed after cd7f4c3e](measurements/review-of-the-last-changed-tests.md)
 - [The loose checks, read again](measurements/the-loose-checks-read-again.md)
 - [Tracing the outsider's alarms](measurements/tracing-the-outsiders-alarms.md)
 
@@ -1320,13 +1321,27 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5960. A pager that was behind paged a finding after reporting it as expired](bugs/5960-a-slow-pager-pages-an-expired-finding.md)
 - [5964. A kill undoes a drop that readers have seen](bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md)
 - [5965. On a refilling node, a fast resolve hid a sighting](bugs/5965-a-refilling-node-let-a-fast-resolve-hide-a-sighting.md)
+- [5966. With a node down, a joined pager holds back a fall](bugs/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.md)
 - [5990. A refused first round was dated anew](bugs/5990-a-refused-first-round-was-dated-anew.md)
+- [5991. A total takes a claim that stopped an import](bugs/5991-a-total-takes-the-claim-that-stops-an-import.md)
+- [6020. A claim that was given up stops exports again](bugs/6020-a-claim-that-was-given-up-stops-exports-again.md)
+- [6021. Expired claims pass for lost after a wipe](bugs/6021-expired-claims-pass-for-lost-after-a-wipe.md)
+- [6022. A restart forgets all but eight missing claims](bugs/6022-a-restart-forgets-all-but-eight-missing-claims.md)
+- [6023. A power cut takes the list of stored claims](bugs/6023-a-power-cut-takes-the-list-of-stored-claims.md)
+- [6024. Exports fail if the upgraded node was down for a restore](bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md)
+- [6050. A bad sector stopped the whole import](bugs/6050-a-bad-sector-stopped-the-whole-import.md)
+- [6051. A large import was dated late](bugs/6051-a-large-import-was-dated-late.md)
+- [6052. The noted claim that was given up stops exports](bugs/6052-the-noted-claim-that-was-given-up-stops-exports.md)
+- [6053. The noted claim that expired passes for lost](bugs/6053-the-noted-claim-that-expired-passes-for-lost.md)
+- [6054. A restart just after a restore forgets a missing claim](bugs/6054-a-restart-just-after-a-restore-forgets-a-missing-claim.md)
 - [6140. Two tests did not wait for an open store](bugs/6140-two-tests-did-not-wait-for-an-open-store.md)
 - [6141. Two tests took a refill for recorded](bugs/6141-two-tests-took-a-refill-for-recorded.md)
+- [6142. A rule's scenario passed without the rule](bugs/6142-a-rules-scenario-passed-without-it.md)
 - [6181. A joined pager never reported that a bug had expired](bugs/6181-a-joined-pager-misses-an-expiry.md)
 - [6182. A killed follower stops for a claim that it had printed](bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md)
 - [6200. A crash brought back what a node had owed](bugs/6200-a-crash-brings-back-what-a-node-owed.md)
 - [6201. A test assumed that a pending claim has at most two holders](bugs/6201-a-test-assumed-few-holders.md)
+- [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
 
 ### Reviews and whole-lab checks
 
