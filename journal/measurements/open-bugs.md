@@ -203,3 +203,4 @@ These come from those who tested the fixes:
 - A node that learns in mid-run that its disk is old gives its start as `refilling_since`. An ephemeral node may lack an earlier import's claims, and not wait for them.
 - A refilling node's own missing claims may crowd out word of another node's loss, in a large lab.
 - `import --dry-run` accepts a line with its own `line`, which the import refuses.
+- In [the last recorded check](the-recorded-check-of-level-4.md), a pager told fewer repeated rises of two findings than its node's watch did. It was not traced.
