@@ -292,6 +292,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A review of the tests that changed after 48e8207f](measurements/review-of-tests-changed-for-recorded-facts.md)
 - [A review of the tests that changed after cd7f4c3e](measurements/review-of-the-last-changed-tests.md)
 - [The loose checks, read again](measurements/the-loose-checks-read-again.md)
+- [The recorded check of level 4](measurements/the-recorded-check-of-level-4.md)
 - [Tracing the outsider's alarms](measurements/tracing-the-outsiders-alarms.md)
 
 ### Spreading claims
