@@ -41,4 +41,23 @@ So 3724 holds, and the last row is what shows it. None was run against the proto
 | The text of `key` says "retracted or voided" for "withdrawn" | It says less, but the counting rules always said that. |
 | New arguments of `RetireAfterDrop` and `recall`, one fewer of `ask`, a mock node's name, `withDatingNodeIn`, and one more check of a damaged key's remedy | They follow the code, and drop no assertion. |
 
+## Two later changes: 6142 and 6202
+
+A model that wrote neither reviewed them at 651dd3bd, and broke the code to see each test fail. Both are as strict as before.
+
+**[6142](../bugs/6142-a-rules-scenario-passed-without-it.md).** The old scenario was the wrong one: on seed 1 it passes without the rule, at 90% of its limit, against 78% with it.
+The new one passes on 20 seeds of 20, and without the rule fails on all 20, by its own assertion. It shows that the search starts, and not that a heal is faster for it.
+
+**[6202](../bugs/6202-a-test-of-memory-counted-a-dictionary.md).** The old test did count the stores' packing. Sampled for a few more seconds, the heap's growth peaked at 26 to 49 MiB, and with plain logs at 0 to 2, in four runs each.
+Its failure did not repeat in 27 runs. It is no rule's scenario, and it no longer covers a fetch from packed files.
+
+| Bounds removed | The old test fails | The new test fails |
+| --- | --- | --- |
+| A Supply's wait for the window and for the last write | 0 of 3 | 0 of 3 |
+| That, and one pull for each peer | 18 of 20 | 18 of 20 |
+| That wait, and `maxQueued` | 1 of 10 | 1 of 10 |
+
+**Both versions measure too early.** The first row's passes are fair, since `maxQueued` still bounds the link. The last row's are not: a second later the heap has grown by about 1,800 MiB, in three runs of three.
+A pause alone would not mend it, since by then the second row's growth has gone, in five runs of five. The test should take the peak over that second. That is not done.
+
 Topic: Reviews and whole-lab checks
