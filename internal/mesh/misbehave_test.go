@@ -339,8 +339,11 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 		}
 	}
 	l.stillWorks(len(ids), honest)
-	if after := heapInUse(); after > before+64<<20 {
-		t.Errorf("the heap grew from %d to %d bytes", before, after)
+	for range 10 { // a queue with no bound takes a moment to grow, and goes with its link
+		if after := heapInUse(); after > before+64<<20 {
+			t.Fatalf("the heap grew from %d to %d bytes", before, after)
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 
