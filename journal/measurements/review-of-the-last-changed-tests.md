@@ -58,6 +58,6 @@ Its failure did not repeat in 27 runs. It is no rule's scenario, and it no longe
 | That wait, and `maxQueued` | 1 of 10 | 1 of 10 |
 
 **Both versions measure too early.** The first row's passes are fair, since `maxQueued` still bounds the link. The last row's are not: a second later the heap has grown by about 1,800 MiB, in three runs of three.
-A pause alone would not mend it, since by then the second row's growth has gone, in five runs of five. The test should take the peak over that second. That is not done.
+A pause alone would not mend it, since by then the second row's growth has gone, in five runs of five. The test should take the peak over that second. It now does, and with the last row's bounds removed it fails in 10 runs of 10. Nobody has reviewed that change.
 
 Topic: Reviews and whole-lab checks
