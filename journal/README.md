@@ -1320,6 +1320,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5934. A stale copy of the bundle lets a new founding destroy enrolments](bugs/5934-a-stale-kept-file-loses-enrolments.md)
 - [5935. A batch's moves in one finding kept another open](bugs/5935-one-findings-moves-kept-another-open.md)
 - [5960. A pager that was behind paged a finding after reporting it as expired](bugs/5960-a-slow-pager-pages-an-expired-finding.md)
+- [5961. Under a total, a joined pager that was away during a drop never reported its bug's fall](bugs/5961-a-joined-pager-never-reports-a-fall-after-a-total.md)
+- [5962. A joined watch that started afresh after a drop missed that an older finding had taken the lead](bugs/5962-a-joined-watch-afresh-misses-a-change-of-leader.md)
+- [5963. A pager that was behind paged expired findings when the fall and the rise had one horizon](bugs/5963-a-slow-pager-pages-what-the-far-horizon-took.md)
 - [5964. A kill undoes a drop that readers have seen](bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md)
 - [5965. On a refilling node, a fast resolve hid a sighting](bugs/5965-a-refilling-node-let-a-fast-resolve-hide-a-sighting.md)
 - [5966. With a node down, a joined pager holds back a fall](bugs/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.md)
