@@ -13,9 +13,11 @@ import (
 
 // Version returns the format of a claim's payload: the lowest that can express
 // it, so that a claim has one id. Version 2 adds runs and retractions, version 3 About, version 4 After,
-// version 5 resolves, version 6 the fields from ByOwnTime on, and version 7 those from Line on.
+// version 5 resolves, version 6 the fields from ByOwnTime on, version 7 those from Line on, and version 8 those from Copy on.
 func (c *Claim) Version() uint64 {
 	switch {
+	case c.Copy || c.FixedAt != 0:
+		return 8
 	case !c.Line.IsZero() || c.AfterResolve != 0:
 		return 7
 	case c.ByOwnTime || !c.Report.IsZero() || !c.Key.IsZero() || c.Method != "" || c.SameAs != "" || c.BuiltAt != 0:
@@ -178,6 +180,14 @@ type wireWithLine struct {
 	AfterResolve uint64
 }
 
+// wireWithCopy is a payload of version 8.
+type wireWithCopy struct {
+	_ struct{} `cbor:",toarray"`
+	wireWithLine
+	Copy    uint8
+	FixedAt uint64
+}
+
 type wireEvidence struct {
 	_      struct{} `cbor:",toarray"`
 	URI    string
@@ -222,17 +232,30 @@ func (c *Claim) encode(out *bytes.Buffer) {
 		if w.Version == 3 {
 			items = &all.wireWithAbout
 		}
-	case 6, 7:
+	case 6, 7, 8:
 		all := &wireWithKey{Report: c.Report.bytes(), Key: c.Key.bytes(), Method: c.Method, SameAs: c.SameAs, BuiltAt: c.BuiltAt}
 		all.wire, all.Run, all.About, all.After = w, c.Run, appendIDs([]byte{}, c.About), c.After
 		items = all
-		if w.Version == 7 {
-			items = &wireWithLine{wireWithKey: *all, Line: c.Line.bytes(), AfterResolve: c.AfterResolve}
+		if w.Version >= 7 {
+			items = c.fromVersion7(all)
 		}
 	}
 	if err := encoding.MarshalToBuffer(items, out); err != nil {
 		panic(err) // wire holds no type that can fail
 	}
+}
+
+// fromVersion7 adds the items of versions 7 and 8 to those of version 6.
+func (c *Claim) fromVersion7(earlier *wireWithKey) any {
+	all := &wireWithCopy{FixedAt: c.FixedAt}
+	all.wireWithKey, all.Line, all.AfterResolve = *earlier, c.Line.bytes(), c.AfterResolve
+	if earlier.Version == 7 {
+		return &all.wireWithLine
+	}
+	if c.Copy {
+		all.Copy = 1
+	}
+	return all
 }
 
 func appendIDs(dst []byte, ids []ID) []byte {

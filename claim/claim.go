@@ -110,6 +110,11 @@ type Claim struct {
 	Line Digest
 	// AfterResolve, unless it is 0, is the At of a resolve that an observation is later than, though its own times are not.
 	AfterResolve uint64
+
+	// Copy says that an observation reports what somebody else saw, such as another agent's crash log. It is no witness.
+	Copy bool
+	// FixedAt, unless it is 0, is the time of the code that a resolve calls fixed, as BuiltAt is that of the code tested.
+	FixedAt uint64
 }
 
 // Reopens returns the latest At that a resolve can have, and leave an observation open. It is 0 if the observation's At decides.

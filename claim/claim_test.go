@@ -136,8 +136,8 @@ func TestInvalidClaimsNameTheirField(t *testing.T) {
 }
 
 func TestAnUnknownVersionIsRefusedByName(t *testing.T) {
-	_, _, err := Decode([]byte{0x82, 0x08, 0xa0})
-	if err == nil || !strings.Contains(err.Error(), "version 8") {
+	_, _, err := Decode([]byte{0x82, 0x09, 0xa0})
+	if err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Fatal(err)
 	}
 }

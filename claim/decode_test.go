@@ -13,8 +13,8 @@ import (
 // libraryDecode is the definition that Decode must equal: a payload is whatever
 // the CBOR library reads as a valid claim and writes back byte for byte.
 func libraryDecode(payload []byte) (Claim, bool) {
-	var w wireWithLine
-	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wireWithKey) != nil &&
+	var w wireWithCopy
+	if cbor.Unmarshal(payload, &w) != nil && cbor.Unmarshal(payload, &w.wireWithLine) != nil && cbor.Unmarshal(payload, &w.wireWithKey) != nil &&
 		cbor.Unmarshal(payload, &w.wireWithAfter) != nil && cbor.Unmarshal(payload, &w.wireWithAbout) != nil &&
 		cbor.Unmarshal(payload, &w.wireWithRun) != nil && cbor.Unmarshal(payload, &w.wire) != nil {
 		return Claim{}, false
@@ -25,7 +25,7 @@ func libraryDecode(payload []byte) (Claim, bool) {
 	copy(c.Report[:], w.Report)
 	copy(c.Key[:], w.Key)
 	copy(c.Line[:], w.Line)
-	c.AfterResolve = w.AfterResolve
+	c.AfterResolve, c.Copy, c.FixedAt = w.AfterResolve, w.Copy == 1, w.FixedAt
 	var again bytes.Buffer
 	c.encode(&again)
 	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil

@@ -136,6 +136,10 @@ func (c *Claim) validateVersion7() error {
 		return fieldErrorf("line", "a retraction that goes by its id has none")
 	case c.AfterResolve != 0 && (c.Kind != Observe || c.AfterResolve < c.At || c.AfterResolve > MaxAt):
 		return fieldErrorf("after_resolve", "must be a time from at on, and only in an observation")
+	case c.Copy && c.Kind != Observe:
+		return fieldErrorf("copy", "only an observation can be one")
+	case c.FixedAt != 0 && (c.Kind != Resolve || c.FixedAt > MaxAt):
+		return fieldErrorf("fixed_at", "must be a time before the year 10000, and only in a resolve")
 	}
 	return nil
 }

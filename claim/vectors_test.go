@@ -45,7 +45,9 @@ func vectorClaims(t testing.TB) []Claim {
 	retract.ByOwnTime = true
 	claims = append(claims, imported, line, link, retract)
 	resolve.Line, retract.Line, withRun.AfterResolve = DigestOf("line 3"), DigestOf("line 4"), base.At+1
-	return append(claims, resolve, retract, withRun)
+	claims = append(claims, resolve, retract, withRun)
+	imported.Copy, resolve.FixedAt = true, base.At-1
+	return append(claims, imported, resolve)
 }
 
 type vector struct {

@@ -10,10 +10,17 @@ import (
 // The feature levels from which every node of a lab can read a resolve, and a block of version 6.
 const ResolveLevel, Version6Level = 2, 3
 
+// Version8Level is the feature level from which every node can read a copy, and the time of a fix.
+const Version8Level = 5
+
 // CheckLevel refuses a claim that some node of the lab may not be able to read yet.
 func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	field, what, needs := "kind", "resolve", ResolveLevel
-	if !c.Line.IsZero() {
+	if c.Copy {
+		field, what, needs = "copy", "it", Version8Level
+	} else if c.FixedAt != 0 {
+		field, what, needs = "payload", "version 8", Version8Level
+	} else if !c.Line.IsZero() {
 		field, what, needs = "line", "it", identity.CountingLevel
 	} else if c.AfterResolve != 0 {
 		field, what, needs = "payload", "version 7", identity.CountingLevel
