@@ -16,7 +16,7 @@ import (
 // version 5 resolves, version 6 the fields from ByOwnTime on, version 7 those from Line on, and version 8 those from Copy on.
 func (c *Claim) Version() uint64 {
 	switch {
-	case c.Copy || c.FixedAt != 0:
+	case c.Copy || c.FixedAt != 0 || c.Seen != "":
 		return 8
 	case !c.Line.IsZero() || c.AfterResolve != 0:
 		return 7
@@ -186,6 +186,7 @@ type wireWithCopy struct {
 	wireWithLine
 	Copy    uint8
 	FixedAt uint64
+	Seen    []byte
 }
 
 type wireEvidence struct {
@@ -247,7 +248,7 @@ func (c *Claim) encode(out *bytes.Buffer) {
 
 // fromVersion7 adds the items of versions 7 and 8 to those of version 6.
 func (c *Claim) fromVersion7(earlier *wireWithKey) any {
-	all := &wireWithCopy{FixedAt: c.FixedAt}
+	all := &wireWithCopy{FixedAt: c.FixedAt, Seen: append([]byte{}, c.Seen...)}
 	all.wireWithKey, all.Line, all.AfterResolve = *earlier, c.Line.bytes(), c.AfterResolve
 	if earlier.Version == 7 {
 		return &all.wireWithLine

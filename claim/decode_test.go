@@ -25,7 +25,7 @@ func libraryDecode(payload []byte) (Claim, bool) {
 	copy(c.Report[:], w.Report)
 	copy(c.Key[:], w.Key)
 	copy(c.Line[:], w.Line)
-	c.AfterResolve, c.Copy, c.FixedAt = w.AfterResolve, w.Copy == 1, w.FixedAt
+	c.AfterResolve, c.Copy, c.FixedAt, c.Seen = w.AfterResolve, w.Copy == 1, w.FixedAt, Seen(w.Seen)
 	var again bytes.Buffer
 	c.encode(&again)
 	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil

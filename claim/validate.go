@@ -140,6 +140,8 @@ func (c *Claim) validateVersion7() error {
 		return fieldErrorf("copy", "only an observation can be one")
 	case c.FixedAt != 0 && (c.Kind != Resolve || c.FixedAt > MaxAt):
 		return fieldErrorf("fixed_at", "must be a time before the year 10000, and only in a resolve")
+	case c.Seen != "" && (c.Kind != Resolve || !c.Seen.isValid()):
+		return fieldErrorf("seen", "must be at most %d spans in order, and only in a resolve", 2*MaxSeenDates)
 	}
 	return nil
 }

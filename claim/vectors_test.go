@@ -47,6 +47,7 @@ func vectorClaims(t testing.TB) []Claim {
 	resolve.Line, retract.Line, withRun.AfterResolve = DigestOf("line 3"), DigestOf("line 4"), base.At+1
 	claims = append(claims, resolve, retract, withRun)
 	imported.Copy, resolve.FixedAt = true, base.At-1
+	resolve.Seen = SeenOf([]Sighting{{TagOf("ann"), base.At - 2}, {TagOf("bob"), base.At - 3}})
 	return append(claims, imported, resolve)
 }
 

@@ -18,7 +18,7 @@ func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	field, what, needs := "kind", "resolve", ResolveLevel
 	if c.Copy {
 		field, what, needs = "copy", "it", Version8Level
-	} else if c.FixedAt != 0 {
+	} else if !c.GoesByDate() {
 		field, what, needs = "payload", "version 8", Version8Level
 	} else if !c.Line.IsZero() {
 		field, what, needs = "line", "it", identity.CountingLevel

@@ -2,6 +2,8 @@ package publish
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/query"
@@ -23,4 +25,84 @@ func (s *sealer) checkResolved(parent claim.ID) error {
 		return invalid("parents", "is a claim of the kind %s; a resolve names an observation or a derivation, or gives finding instead", held.Kind)
 	}
 	return err
+}
+
+// listSightings signs a resolve again, with the time of its fix and the sightings that this node holds. A retry gets those of its earlier attempt.
+func (s *sealer) listSightings(p *Outcome, r *Draft) error {
+	if s.Registry.View().Level() < Version8Level {
+		return nil
+	}
+	c, _, err := claim.Decode(p.block.Payload)
+	if err != nil {
+		return err
+	}
+	parent, _, err := s.parentOf(c.Parents[0])
+	if err != nil {
+		return err
+	}
+	repeats, err := s.repeatResolve(&c, parent.Finding)
+	if !repeats && err == nil {
+		err = s.fillResolve(&c, parent.Finding, p, r.Dated)
+	}
+	if err == nil {
+		p.block, p.ID, err = claim.Seal(c, nil)
+	}
+	return err
+}
+
+// repeatResolve makes c a held resolve that differs from it only in what the node fills in, if there is one.
+func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, error) {
+	held, err := s.Queries.ResolvesDated(s.agent.Name(), finding, c.At)
+	for i := range held {
+		attempt := *c
+		if attempt.FixedAt, attempt.Seen = held[i].FixedAt, held[i].Seen; attempt.ID() == held[i].ID() {
+			*c = attempt
+			return true, err
+		}
+	}
+	return false, err
+}
+
+// fillResolve gives a new resolve its FixedAt and its Seen. A date that the agent chose is the fix's, and it closes nothing later.
+func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome, dated bool) error {
+	until := uint64(math.MaxUint64)
+	if dated {
+		c.FixedAt, until = c.At, c.At
+	}
+	held, err := s.Queries.SightingsIn(finding, until)
+	if err != nil {
+		return err
+	}
+	s.addBatch(&held, p, until)
+	if held.Built && !dated {
+		return invalid("at", "is needed, since this finding has a sighting with a built_at. Give the time of the fix's commit, "+
+			"so that a crash in the fix reopens the finding, and one in older code does not")
+	}
+	// Its parent may have yet to arrive. A list that is empty would make it a resolve that goes by its date.
+	if parent := c.Parents[0].Clock(); len(held.Dates) == 0 && parent <= until {
+		held.Dates = []claim.Sighting{{At: parent}}
+	}
+	c.Seen = claim.SeenOf(held.Dates)
+	return nil
+}
+
+// addBatch adds the items that come before a resolve in its batch. It takes away those that follow, which a postponed one finds stored.
+func (s *sealer) addBatch(held *query.Sightings, resolve *Outcome, until uint64) {
+	sighted := func(o *Outcome) bool {
+		return o.Err == nil && o.kind.States() && slices.Contains(held.Findings, o.finding)
+	}
+	place, later := slices.Index(s.all, resolve), map[uint64]bool{}
+	for _, o := range s.all[place+1:] {
+		later[o.at] = later[o.at] || sighted(o)
+	}
+	held.Dates = slices.DeleteFunc(held.Dates, func(s claim.Sighting) bool { return later[s.At] })
+	for _, o := range s.all[:max(place, 0)] {
+		if !sighted(o) {
+			continue
+		}
+		held.Built = held.Built || o.built
+		if o.at <= until {
+			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(s.agent.Name()), At: o.at})
+		}
+	}
 }

@@ -258,7 +258,7 @@ func (ix *Index) StepOf(r *Row) (s Step, err error) {
 // Tested returns an observation's.
 func (ix *Index) Tested(r *Row, signerTable *counting.SignerTable) (uint64, error) {
 	if !r.MayHaveBuiltAt() {
-		return r.At, nil
+		return signerTable.Tested(&counting.Claim{At: r.At}), nil
 	}
 	s, err := ix.StepOf(r)
 	return signerTable.Tested(&s.Claim), err

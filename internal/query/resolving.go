@@ -1,0 +1,89 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+)
+
+// What a node must know before it signs a resolve.
+
+// Sightings is what a finding holds for a resolve to close, with the findings that are joined with it.
+type Sightings struct {
+	Findings []claim.FindingID
+	Dates    []claim.Sighting
+	// Built says that some claim goes by a built_at, and not by a date.
+	Built bool
+}
+
+// SightingsIn returns a finding's, as far as they are dated up to until.
+func (q *Queries) SightingsIn(id claim.FindingID, until uint64) (Sightings, error) {
+	return Answer(context.Background(), q, func(v *View) (Sightings, error) {
+		held := Sightings{Findings: []claim.FindingID{id}}
+		finding, known, err := v.Index.Find(&id)
+		if !known || err != nil {
+			return held, err
+		}
+		members, _, err := v.Joining().AppendMembers(nil, finding)
+		if len(members) == 0 {
+			members = []uint64{finding}
+		}
+		for i := 0; i < len(members) && err == nil; i++ {
+			err = held.add(v, members[i], until)
+		}
+		return held, err
+	})
+}
+
+func (held *Sightings) add(v *View, finding, until uint64) error {
+	s, err := v.Latest(finding)
+	if err != nil || s.Dead {
+		return err
+	}
+	var f Finding
+	if err := v.Describe(&f, finding); err != nil {
+		return err
+	}
+	held.Findings = append(held.Findings, f.ID)
+	return v.WithEvaluation(&s, v.SignerTable, func(_ *StepCache, r *Evaluation) error {
+		built := r.Sightings(until, func(enrolment uint32, date uint64) {
+			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(v.SignerTable.Name(enrolment)), At: date})
+		})
+		held.Built = held.Built || built
+		return nil
+	})
+}
+
+// ResolvesDated returns an origin's resolves with one date in a finding, withdrawn ones too.
+func (q *Queries) ResolvesDated(origin string, id claim.FindingID, at uint64) ([]claim.Claim, error) {
+	return Answer(context.Background(), q, func(v *View) (resolves []claim.Claim, err error) {
+		finding, known, err := v.Index.Find(&id)
+		if !known || err != nil {
+			return nil, err
+		}
+		s, err := v.Latest(finding)
+		if err != nil || s.Dead {
+			return nil, err
+		}
+		err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
+			for i := range n {
+				if c := &d.Claims[i]; c.Role == counting.Resolution && c.At == at && v.SignerTable.Name(c.Enrolment) == origin {
+					resolves = append(resolves, *v.signed(&err)(c))
+				}
+			}
+			return err
+		})
+		return resolves, err
+	})
+}
+
+// signed reads a claim's block. It leaves any error in *err.
+func (v *View) signed(err *error) func(*counting.Claim) *claim.Claim {
+	return func(c *counting.Claim) *claim.Claim {
+		h, loadErr := v.load(c.Seq)
+		*err = cmp.Or(*err, loadErr)
+		return &h.Claim
+	}
+}
