@@ -13,13 +13,17 @@ import (
 	"tallowreach.example/echomem/internal/tools/backup"
 )
 
-// recordedBackups was made by record-release.sh, beside it.
-const recordedBackups = "../../internal/tools/backup/testdata/de97a1f"
+// eachRecordedBackup runs a test on each folder that record-release.sh made.
+func eachRecordedBackup(t *testing.T, test func(t *testing.T, recording string)) {
+	for _, commit := range []string{"de97a1f", "4fc47e43"} {
+		t.Run(commit, func(t *testing.T) { test(t, "../../internal/tools/backup/testdata/"+commit) })
+	}
+}
 
 // newRecorded returns an empty lab under the recorded authority, a copy of the recording, and the recorded lab's last status.
-func newRecorded(t *testing.T) (b *backedUp, dir string, was client.Status) {
+func newRecorded(t *testing.T, recording string) (b *backedUp, dir string, was client.Status) {
 	dir = t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS(recordedBackups)))
+	must(t, os.CopyFS(dir, os.DirFS(recording)))
 	status, err := os.ReadFile(filepath.Join(dir, "status.json"))
 	must(t, err)
 	must(t, json.Unmarshal(status, &was))
@@ -32,7 +36,11 @@ func newRecorded(t *testing.T) (b *backedUp, dir string, was client.Status) {
 }
 
 func TestAReleasesBackupIsCheckedRestoredAndAddedTo(t *testing.T) {
-	b, _, was := newRecorded(t)
+	eachRecordedBackup(t, checkRestoreAndAddTo)
+}
+
+func checkRestoreAndAddTo(t *testing.T, recording string) {
+	b, _, was := newRecorded(t, recording)
 	if checked, err := b.sound().Check(t.Context(), noProgress); err != nil || checked.Snapshots != 3 {
 		t.Fatalf("%+v: %v", checked, err)
 	}
@@ -50,7 +58,11 @@ func TestAReleasesBackupIsCheckedRestoredAndAddedTo(t *testing.T) {
 }
 
 func TestAReleasesExportIsRestoredAndReplaced(t *testing.T) {
-	b, dir, was := newRecorded(t)
+	eachRecordedBackup(t, restoreAndReplaceExport)
+}
+
+func restoreAndReplaceExport(t *testing.T, recording string) {
+	b, dir, was := newRecorded(t, recording)
 	path := filepath.Join(dir, "export")
 	must(t, backup.Covers(t.Context(), path, path))
 	content, err := os.ReadFile(path)

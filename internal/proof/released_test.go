@@ -1,24 +1,33 @@
 package proof
 
 import (
-	_ "embed"
+	"embed"
 	"testing"
 )
 
-var (
-	//go:embed testdata/level-3.jsonl
-	releasedProof []byte
-	//go:embed testdata/level-3.authority
-	releasedAuthority string
-)
+// recorded has what testdata/record.sh recorded of each release.
+//
+//go:embed testdata/level-*
+var recorded embed.FS
 
 func TestAReleasesProofVerifies(t *testing.T) {
-	authority, err := ParseAuthority(releasedAuthority)
-	if err != nil {
-		t.Fatal(err)
-	}
-	report, err := Verify(t.Context(), releasedProof, authority)
-	if err != nil || report.Subject != "stands" || report.Count != 2 || report.OpenCount != 2 || len(report.Witnesses) != 2 {
-		t.Errorf("it gives %+v, %v", report, err)
+	for _, name := range []string{"level-3", "level-4"} {
+		t.Run(name, func(t *testing.T) {
+			read := func(extension string) []byte {
+				content, err := recorded.ReadFile("testdata/" + name + extension)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return content
+			}
+			authority, err := ParseAuthority(string(read(".authority")))
+			if err != nil {
+				t.Fatal(err)
+			}
+			report, err := Verify(t.Context(), read(".jsonl"), authority)
+			if err != nil || report.Subject != "stands" || report.Count != 2 || report.OpenCount != 2 || len(report.Witnesses) != 2 {
+				t.Errorf("it gives %+v, %v", report, err)
+			}
+		})
 	}
 }

@@ -69,13 +69,21 @@ func CheckEdits(t testing.TB, edits ...Edit) {
 func built(t testing.TB, edits []Edit) string {
 	t.Helper()
 	dir := filepath.Join(os.Getenv(buildsVariable), fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%q", edits))))
-	if err := buildOnce(dir, edits); err != nil {
+	err := buildOnce(dir, func(path string) error {
+		overlay, err := writeOverlay(dir, edits)
+		if err != nil {
+			return err
+		}
+		return build(path, overlay)
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return filepath.Join(dir, "echomem")
 }
 
-func buildOnce(dir string, edits []Edit) error {
+// buildOnce has compile make dir's program, unless that is there. Other processes wait meanwhile.
+func buildOnce(dir string, compile func(path string) error) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -91,11 +99,7 @@ func buildOnce(dir string, edits []Edit) error {
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	overlay, err := writeOverlay(dir, edits)
-	if err != nil {
-		return err
-	}
-	return build(path, overlay)
+	return compile(path)
 }
 
 func writeOverlay(dir string, edits []Edit) (string, error) {

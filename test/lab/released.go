@@ -3,6 +3,7 @@
 package lab
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 const (
 	Level2Release = "1a5a7f9"
 	Level3Release = "de97a1f"
+	LastRelease   = "4fc47e43"
 )
 
 // ReleasedBinary is BinaryOf the oldest of those.
@@ -22,7 +24,7 @@ func ReleasedBinary(t testing.TB) string {
 	return BinaryOf(t, Level2Release)
 }
 
-// BinaryOf builds a release from git's history. That makes the test a lengthy one.
+// BinaryOf builds a release from git's history, once for all tests and runs: the user's cache folder keeps it. That makes the test a lengthy one.
 func BinaryOf(t testing.TB, release string) string {
 	t.Helper()
 	lengthy.Test(t)
@@ -33,11 +35,21 @@ func BinaryOf(t testing.TB, release string) string {
 	if exec.Command("git", "-C", root, "cat-file", "-e", release).Run() != nil {
 		t.Skip("needs a git checkout with the history back to " + release)
 	}
-	source := t.TempDir()
-	archive := filepath.Join(t.TempDir(), "source.tar")
-	run(t, "", "git", "-C", root, "archive", "--output", archive, release)
-	run(t, "", "tar", "-C", source, "-xf", archive)
-	binary := filepath.Join(source, "echomem")
-	run(t, "", "go", "build", "-C", source, "-trimpath", "-o", binary, "./cmd/echomem")
-	return binary
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := filepath.Join(cache, "echomem-releases", release)
+	err = buildOnce(dir, func(path string) error {
+		source := t.TempDir()
+		archive := filepath.Join(t.TempDir(), "source.tar")
+		run(t, "", "git", "-C", root, "archive", "--output", archive, release)
+		run(t, "", "tar", "-C", source, "-xf", archive)
+		run(t, "", "go", "build", "-C", source, "-trimpath", "-o", path+".part", "./cmd/echomem")
+		return os.Rename(path+".part", path) // so that a build which is killed leaves nothing for later runs to use
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(dir, "echomem")
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Records a store of feature level 3, for packed_test.go:
+# Records a store of feature level 3 or above, for packed_test.go:
 #
 #   record-packed.sh PROGRAM FOLDER
 #
@@ -33,6 +33,9 @@ done
 say 2 "{kind: \"resolve\", parents: [\"$seen\"]}" >/dev/null
 for agent in 0 1; do say $agent '{kind: "observe", subject: "bug 1", same_as: "bug 2"}' >/dev/null; done
 say 1 "{kind: \"relay\", parents: [\"$(printf '%016x-%064d' "$(date +%s%6N)" 7)\"]}" >/dev/null
+
+# From level 4 these are blocks of version 7, which record their line.
+jq -nc 'range(2) | {kind: "observe", subject: "imported", verdict: "crashes", body: "line \(.)"}' | "$program" import - >/dev/null
 
 # These are enough for a dictionary.
 jq -n '{claims: [range(150) | {kind: "observe", subject: "filler", verdict: "crashes", body: ("report \(.)" + " of a long trace" * 150)}]}' |

@@ -12,9 +12,17 @@ import (
 //go:embed testdata/level-3.state
 var releasedState []byte
 
+//go:embed testdata/level-4.state
+var level4State []byte
+
 func TestAReleasesStateOpensWhole(t *testing.T) {
+	t.Run("level 3", func(t *testing.T) { opensWhole(t, releasedState) })
+	t.Run("level 4", func(t *testing.T) { opensWhole(t, level4State) })
+}
+
+func opensWhole(t *testing.T, content []byte) {
 	path := filepath.Join(t.TempDir(), "state")
-	if err := os.WriteFile(path, releasedState, 0o600); err != nil {
+	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	s, _, err := openState(path, selection{MinCount: 2, Open: true})
