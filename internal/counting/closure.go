@@ -122,25 +122,24 @@ func (r *Evaluation) closureOf(resolves []int32) (c closure) {
 	return c
 }
 
-// Sightings calls list with each date that a new resolve needs to close the live claims, as far as they are dated up to until.
-// It reports whether any of those goes by a built_at, which only the time of a fix can close.
+// Sightings calls list with the dates that a new resolve needs to close the claims, as far as they are dated up to until.
+// It lists withdrawn ones too, which a void may bring back. It reports whether a live one goes by a built_at, which only the time of a fix closes.
 func (r *Evaluation) Sightings(until uint64, list func(enrolment uint32, date uint64)) (built bool) {
 	for i := range int32(len(r.states)) {
-		if !r.states[i].status.Live() {
-			continue
+		c := &r.claims[i]
+		latest := c.At
+		if r.states[i].status.Live() {
+			latest = 0
+			r.times(i, func(time uint64) {
+				date, isCode := dateOf(time), time&ofCode != 0
+				built, latest = built || isCode, max(latest, date)
+				if !isCode && date <= until && date != c.At {
+					list(c.Enrolment, date)
+				}
+			})
 		}
-		c, dated, latest := &r.claims[i], false, uint64(0)
-		r.times(i, func(time uint64) {
-			built = built || time&ofCode != 0
-			if time&(ofCode|ofSeveral) == ofCode {
-				return
-			}
-			dated, latest = true, max(latest, dateOf(time))
-			if time&ofCode == 0 && dateOf(time) <= until && dateOf(time) != c.At {
-				list(c.Enrolment, dateOf(time))
-			}
-		})
-		if dated && latest <= until {
+		goesByCode := c.BuiltAt != 0 && c.Run == 0
+		if c.Role == Own && !goesByCode && latest <= until {
 			list(c.Enrolment, c.At)
 		}
 	}

@@ -258,10 +258,26 @@ func (w *world) grow(n int) []*made {
 	return slices.Clone(w.claims[start:])
 }
 
+// listSightings gives a resolve most of the dates so far, and now and then the time of a fix.
+func (w *world) listSightings(c *claim.Claim) {
+	rng, held := rand.New(rand.NewPCG(uint64(len(w.claims)), 0)), []claim.Sighting{{At: 2}}
+	for _, m := range w.claims[max(0, len(w.claims)-300):] {
+		if rng.IntN(4) > 0 {
+			held = append(held, claim.Sighting{At: m.At})
+		}
+	}
+	if c.Seen = claim.SeenOf(held); rng.IntN(2) == 0 {
+		c.FixedAt = pick(rng, w.claims...).At
+	}
+}
+
 // inVersion6 gives some claims an After, and some what version 6 adds. Runs, reports and keys have names in common.
 func (w *world) inVersion6(c claim.Claim, names ...string) claim.Claim {
 	if w.older {
 		return c
+	}
+	if c.Kind == claim.Resolve && len(w.claims)%3 > 0 {
+		w.listSightings(&c)
 	}
 	rng := w.rng
 	name := func() claim.Digest { return claim.DigestOf(pick(rng, names...)) }

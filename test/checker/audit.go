@@ -35,7 +35,7 @@ func (k *checker) judgeAudit() {
 		if n := f.listed.Load(); n != 1 && slices.ContainsFunc(f.claims, (*claim).held) {
 			k.fail(Counts, nil, "finding %v is %d times in the list of all findings", f.statement, n)
 		}
-		if n := f.listedOpen.Load(); k.listsOpen && n != int32(min(1, k.final().openCountOf(f).most/history.Threshold)) {
+		if n := f.listedOpen.Load(); k.listsOpen && !timesListed(k.final().openCountOf(f)).has(int(n)) {
 			k.fail(Counts, nil, "finding %v has open count %v, and is %d times in the list of open ones", f.statement, k.final().openCountOf(f), n)
 		}
 		if n := f.listedJoined.Load(); k.listsJoined && n != int32(min(1, k.joinedAtTheEnd(k.final(), f).most/history.Threshold)) {
@@ -138,4 +138,9 @@ func (k *checker) judgeBlocks(v view) {
 			k.fail(Survives, v.Event, "exports %s, which nobody sent", block.ID)
 		}
 	}
+}
+
+// timesListed is how often a finding with some count is in a list of those that reach the threshold.
+func timesListed(count span) span {
+	return span{min(1, count.least/history.Threshold), min(1, count.most/history.Threshold)}
 }

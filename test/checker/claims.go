@@ -19,6 +19,7 @@ func (k *checker) judgePublish(v view) {
 	case v.Code == http.StatusUnprocessableEntity && (len(k.skewed[v.Node]) > 0 || len(k.skewed) > 1) && strings.Contains(v.Note, "minutes ahead"):
 		// `at` was ahead of its clock, or of the lab's.
 	case v.Code == http.StatusUnprocessableEntity && c.misplaced():
+	case v.Code == http.StatusUnprocessableEntity && v.mayNeedItsFix(c):
 	case v.Code == http.StatusGone && v.overtakenAfterRefill(c):
 	case v.Code == http.StatusGone:
 		citesOld := slices.ContainsFunc(v.Request.Parents, func(id string) bool { return v.mayBeBeforeHorizon(clockOf(id)) })

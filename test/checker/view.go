@@ -72,6 +72,8 @@ type span struct{ least, most int }
 
 func (s span) has(n int) bool { return s.least <= n && n <= s.most }
 
+func (s span) meets(other span) bool { return s.least <= other.most && other.least <= s.most }
+
 // count is c's count. It has one value unless a revocation is spreading.
 func (v view) count(c *claim) span {
 	sure := c.origins - len(c.revoked)

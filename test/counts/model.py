@@ -93,7 +93,7 @@ class Model:
         cs = sorted(cs, key=lambda c: c.id)
         st, act, live, users, first = {}, {}, {}, defaultdict(list), {}
         known = {}
-        tested = lambda r: r.built + 1 if r.built else r.at
+        tested = lambda r: (r.built, True) if r.built else (r.at, False)  # and whether it is of code
         for c in cs:
             if not c.states:
                 continue
@@ -118,7 +118,7 @@ class Model:
                 if tied:
                     act.setdefault(tied, act[lead])
             for at, n in sorted(
-                (max(r.at, tested(r)) if r is c else m.home[m.f[r.id]].known[n], n)
+                (max((r.at, False), tested(r)) if r is c else m.home[m.f[r.id]].known[n], n)
                 for r in roots
                 if r.run and not many and not m.revoked(r) and not m.voided(r)
                 for n in (r.run, r.report)
@@ -162,35 +162,51 @@ class Model:
                         users[n].append(o)
         time = lambda n: min(first[n], known[n])
 
-        def late(cid):
-            return max(
-                max(time(act[r.report if m.label(r)[2] else r.run]), time(r.report or r.run))
-                if r.run
-                else tested(r)
-                for r in live[cid]
-            )
-
         standing = [c for c in cs if st.get(c.id) == "stands"]
         undone = {r.parents[0] for r in cs if r.kind == "retract" and m.honoured(r)}
-        resolve = max(
-            (
-                c
-                for c in cs
-                if c.kind == "resolve"
-                and m.c[c.parents[0]].states
-                and not m.revoked(c)
-                and not m.voided(c)
-                and c.id not in undone
-            ),
-            key=lambda c: (c.at, c.id),
-            default=None,
-        )
+        resolves = [
+            c
+            for c in cs
+            if c.kind == "resolve"
+            and m.c[c.parents[0]].states
+            and not m.revoked(c)
+            and not m.voided(c)
+            and c.id not in undone
+        ]
+        resolve = max(resolves, key=lambda c: (c.at, c.id), default=None)
+
+        def is_open(c):
+            tags = bytes(4), digest(m.origin(c))[:4]
+            listed = lambda at: any(t in tags and a <= at <= b for r in resolves for t, a, b in r.seen)
+            by_date = lambda t: any(t <= (r.at, False) for r in resolves if not r.seen and not r.fixed)
+            plain = {tested(r) for r in live[c.id] if not r.run}
+            plain = plain - {(0, False)} or plain
+            named = {
+                time(n)
+                for r in live[c.id]
+                if r.run
+                for n in (act[r.report if m.label(r)[2] else r.run], r.report or r.run)
+            }
+
+            def closed(t, alone):
+                at, code = t
+                if code:
+                    return by_date(t) or any(at < r.fixed for r in resolves)
+                return by_date(t) or listed(c.at) or alone and listed(at)
+
+            if plain and not closed(max(plain), len(plain) == 1):
+                return True
+            mixed = len(plain) > 1 and not all(code for _, code in plain)
+            if mixed and not by_date(max(plain)) and not listed(c.at):
+                return True
+            return not all(closed(t, True) for t in named)
+
         wit, meth, since = {}, {}, {}
         for c in standing:
             wit.setdefault(m.origin(c), c.id)
             if c.method:
                 meth.setdefault(m.origin(c), c.method)
-            if not resolve or late(c.id) > resolve.at:
+            if not resolve or is_open(c):
                 since[m.origin(c)] = c.id
         beneath = lambda cs: [
             m.c[r]
@@ -222,7 +238,7 @@ class Model:
         def most(value):
             offers, taken = defaultdict(set), {}
             for c in standing:
-                if resolve and late(c.id) > resolve.at and value(c):
+                if resolve and is_open(c) and value(c):
                     offers[m.origin(c)].add(value(c))
 
             def place(o, asked):

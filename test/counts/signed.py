@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import struct
 from types import SimpleNamespace as NS
 
 
@@ -50,7 +51,7 @@ def finding_id(subject, verdict, body, same=""):
 
 def block(b):
     a = cbor(base64.b64decode(b["payload"]))[0]
-    a += ["", b"", 0, b"", b"", "", "", 0, b"", 0][len(a) - 13 :]
+    a += ["", b"", 0, b"", b"", "", "", 0, b"", 0, 0, 0, b""][len(a) - 13 :]
     c = NS(
         id=b["id"],
         raw=b,
@@ -72,6 +73,8 @@ def block(b):
         method=a[18],
         same=a[19],
         built=max(a[20], a[22]),
+        fixed=a[24],
+        seen=list(struct.iter_unpack(">4sQQ", a[25])),
         clock=int(b["id"][:16], 16),
     )
     c.states = c.kind in ("observe", "derive")

@@ -1,0 +1,96 @@
+package checker
+
+import (
+	"slices"
+
+	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/httpapi"
+)
+
+// From feature level 5 on, a resolve closes only what its node held. With an `at`, it closes only what is dated up to that,
+// and also any code from before it. No reply says what the node held, so a claim that was on its way may be open or closed.
+
+const listingLevel = 5
+
+func listsSightings(e *history.Event) bool {
+	return e != nil && slices.ContainsFunc(e.Statuses, func(s httpapi.Status) bool { return s.FeatureLevel >= listingLevel })
+}
+
+// closer is a resolve, as it bears on one finding or group.
+type closer struct {
+	*claim
+	// mayGoByDate and mayList are both set in a lab whose level was raised.
+	mayGoByDate, mayList bool
+	// signing is its node's view while it may have signed it, and reached the findings that were then surely joined with its own.
+	signing view
+	reached []*finding
+}
+
+func (v view) closersOf(resolves []*claim) (closers []closer) {
+	for _, c := range resolves {
+		signed := never - 1
+		if len(c.acks) > 0 {
+			signed = c.acks[0].end
+		}
+		signing := view{model: v.model, Event: &history.Event{Node: c.node, Start: c.sent, End: signed}}
+		lists := listsSightings(v.began)
+		closers = append(closers, closer{c, !lists, lists || listsSightings(v.agreement), signing, v.members(c.finding, signing.mustJoin)})
+	}
+	return closers
+}
+
+func hasBuild(c *claim) bool {
+	return slices.ContainsFunc(c.roots, func(root *claim) bool { return root.request.BuiltAt != "" })
+}
+
+// mayGoByBuild reports whether a root's time in f can be a built_at: its own, or that of the first claim of its run.
+func mayGoByBuild(f *finding, root *claim) bool {
+	if root.request.Run == "" {
+		return root.request.BuiltAt != ""
+	}
+	return slices.ContainsFunc(f.claims, hasBuild) || slices.ContainsFunc(root.finding.claims, hasBuild)
+}
+
+// mayClose reports whether the resolve can close a root, which has a time in f.
+func (r closer) mayClose(f *finding, root *claim, late span) bool {
+	before := late.least <= int(r.at)
+	switch {
+	case r.mayGoByDate && before:
+		return true
+	case !r.mayList, !before && !r.movable:
+		return false
+	case !r.movable && mayGoByBuild(f, root):
+		return true
+	case root.request.Run == "":
+		return r.signing.mayHold(root)
+	}
+	return slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
+}
+
+// mustClose reports whether it has to, as a root of c.
+func (r closer) mustClose(f *finding, c, root *claim, late span) bool {
+	before := late.most <= int(r.at)
+	switch {
+	case r.mayGoByDate && !before:
+		return false
+	case !r.mayList:
+		return true
+	case root.request.Run == "" && root.request.BuiltAt != "":
+		return before && !r.movable
+	case !r.signing.mustHold(c) || c.finding != r.finding && !slices.Contains(r.reached, c.finding):
+		return false
+	case r.movable:
+		return !mayGoByBuild(f, root)
+	}
+	return before && c.clock <= r.at
+}
+
+// mayNeedItsFix reports whether c is a resolve with no `at`, of a finding or a group that may have a built_at.
+func (v view) mayNeedItsFix(c *claim) bool {
+	built := func(f *finding) bool {
+		return slices.ContainsFunc(f.claims, func(c *claim) bool {
+			return v.mayHold(c) && slices.ContainsFunc(c.roots, func(root *claim) bool { return mayGoByBuild(f, root) })
+		})
+	}
+	return c.movable && c.resolves() && (built(c.finding) || slices.ContainsFunc(v.members(c.finding, v.mayJoin), built))
+}
