@@ -16,8 +16,7 @@ import (
 // LinesHeader says how many lines the reply to an export or an import has when it is whole.
 const LinesHeader = "Echomem-Lines"
 
-// LostHeader, in the reply to an export, says that the node has lost claims, and so has every peer that it has met, or that it lacks
-// a claim which a node had called stored before its disk was lost.
+// LostHeader, in the reply to an export, says that the node has lost claims, and so has every peer that it has met.
 const LostHeader = "Echomem-Lost"
 
 var errLost = errors.New("the node has lost claims, and no peer with a sound disk has made up for them. Keep your last export or backup, and restore it. " +

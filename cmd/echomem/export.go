@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,8 @@ func newExportCommand() *cobra.Command {
 			"reads. The file appears only once it is whole. If the one that it would replace holds\n" +
 			"a claim which it lacks, that one is kept as FILE.kept-TIME. Unless the lab has had a\n" +
 			"policy, such a claim is lost, and the command then fails.\n" +
+			"It has what the connected nodes held at the header's synced_at. The command warns of\n" +
+			"absent nodes, and of any that were refilled without a drain.\n" +
 			"With - it goes to standard output, and the summary to standard error. It holds no\n" +
 			"key, no token and no pending claim.\n\n" +
 			"With --finding it writes a proof of that finding alone, which `echomem verify` checks\n" +
@@ -50,6 +53,7 @@ func newExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		s.warnOfRefills(exported.Refilled)
 		return s.answer(exported, exported.View, func() {
 			s.print("Exported %s and %s from %s.", terminal.Plural(exported.Blocks, "block"), terminal.Plural(exported.Records, "record"), exported.Node)
 			if exported.Horizon != nil {
@@ -60,6 +64,23 @@ func newExportCommand() *cobra.Command {
 	return withReadSession(cmd, func(s *session, args []string) error {
 		return asOperator(s, func() error { return export(s, args) })
 	})
+}
+
+// mostRefillsNamed keeps the warning of a large lab to a few lines. The export's header has them all.
+const mostRefillsNamed = 5
+
+func (s *session) warnOfRefills(refilled []backup.Refill) {
+	if len(refilled) == 0 {
+		return
+	}
+	var named []string
+	for _, refill := range refilled[:min(len(refilled), mostRefillsNamed)] {
+		named = append(named, refill.Node+" at "+timeText(refill.At))
+	}
+	if more := len(refilled) - len(named); more > 0 {
+		named = append(named, fmt.Sprintf("and %d more", more))
+	}
+	s.note("warning: these nodes were refilled without a drain, so the export lacks any claim that only their lost disks held: %s", strings.Join(named, ", "))
 }
 
 func notPlainFile(path string) error {

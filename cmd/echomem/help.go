@@ -15,7 +15,7 @@ var helpGroups = []struct {
 	{"Read:", []string{"findings", "explain", "fetch", "show", "claims", "next", "compare", "watch", "status"}},
 	{"Run a lab:", []string{"demo", "cluster", "serve", "found", "enrol", "drain", "retire", "roster", "zones", "upgrade", "agents"}},
 	{"Decide what counts and what is kept:", []string{"revoke", "void", "withhold", "retain"}},
-	{"Check and repair:", []string{"verify", "diff", "pending", "backup", "export", "covers", "restore", "load"}},
+	{"Check and repair:", []string{"verify", "diff", "pending", "backup", "export", "covers", "restore", "salvage", "load"}},
 }
 
 func groupCommands(root *cobra.Command) {

@@ -54,6 +54,10 @@ func exportProof(s *session, finding, path string) error {
 
 // writeProof replaces only a proof or an empty file, since the same command writes a lab's whole export.
 func writeProof(path string, file []byte) error {
+	path, err := disk.FollowLinks(path)
+	if err != nil {
+		return err
+	}
 	switch info, err := os.Stat(path); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:

@@ -11,8 +11,6 @@ func (*fakeMesh) EndHold(context.Context, string) bool                    { retu
 
 func (*fakeMesh) ServeBackup(context.Context, manifest.BackupRun) {}
 
-func (*fakeMesh) LacksStored() bool { return false }
-
 func (*fakeMesh) TakeBookmarks([]manifest.Bookmark) {}
 
 func (*fakeMesh) Bookmarks() []manifest.Bookmark { return nil }

@@ -48,7 +48,7 @@ func (s *server) exportBlocks(c *call, params *OperatorParams) error {
 	if err := s.Store.Err(); err != nil {
 		return err
 	}
-	if c.peers.Lost || s.Mesh.LacksStored() {
+	if c.peers.Lost {
 		c.writer.Header().Set(client.LostHeader, "1")
 	}
 	s.Widen()

@@ -65,6 +65,9 @@ func addHealth(members []client.Member, nodes map[string]health.Node) {
 		}
 		m.Health, m.Why, m.DiskFull, m.Warnings = client.NodeHealth(n.State.String()), n.Why, n.Full, n.Warnings
 		m.FeatureLevel = n.SureLevel(m.FeatureLevel)
+		if n.RefilledAt != 0 {
+			m.RefilledAt = new(time.UnixMicro(int64(n.RefilledAt)).UTC())
+		}
 		if n.Seen {
 			m.SeenAt = new(now.Add(-n.Age).Truncate(time.Millisecond))
 		}

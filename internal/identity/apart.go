@@ -3,9 +3,9 @@ package identity
 import "slices"
 
 // Two foundings under one authority never link, since the later one's enrolments would end the keys of the earlier, which
-// may be alive. The operator moves a machine from one to the other by giving it a new key, or by retiring it (see survivor.go).
+// may be alive. The operator moves a machine from one to the other by giving it a new key, or only its claims, with `echomem salvage`.
 //
-// Each `cluster init` draws a number, which its enrolments, revocations and retirements carry. A lab that was made before feature
+// Each `cluster init` draws a number, which its enrolments and revocations carry. A lab that was made before feature
 // level 4 has none, so two of those can be told apart only by when their records were issued.
 
 // EnrolBeside makes later enrolments part of the founding that a node belongs to. After a restore the view has others too.

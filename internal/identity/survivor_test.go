@@ -14,7 +14,7 @@ func (l madeLab) retire(name string, more ...[]byte) []byte {
 	return must(l.authority.Retire(name))
 }
 
-func TestOnlyAStrandedSurvivorLinksWithTheFoundingThatRetiredIt(t *testing.T) {
+func TestNoSurvivorLinksWithTheFoundingThatRetiredIt(t *testing.T) {
 	for _, with := range []madeWith{{}, {oldInit: true}} {
 		authority := NewAuthority()
 		lost, again := makeLab(authority, with, "a", "b", "c"), makeLab(authority, madeWith{ahead: time.Minute}, "a", "y", "z")
@@ -26,14 +26,10 @@ func TestOnlyAStrandedSurvivorLinksWithTheFoundingThatRetiredIt(t *testing.T) {
 				t.Errorf("%+v, %s: %v", with, when, err)
 			}
 		}
-		wantApart("in a live lab", survivor, founder)
-		survivor.Stranded = func() bool { return true }
-		unretired.Stranded = survivor.Stranded
+		wantApart("retired", survivor, founder)
 		wantApart("not retired", unretired, founder)
 		wantApart("dialled by a rehearsal", founder, survivor)
-		if err := errors.Join(dialBetween(t, survivor, founder), dialBetween(t, again.as(again.keys[1], restored...), survivor)); err != nil {
-			t.Errorf("%+v: %v", with, err)
-		}
+		wantApart("told of its retirement", lost.as(lost.keys[2], restored[len(restored)-1]), founder)
 	}
 }
 
@@ -45,7 +41,7 @@ func TestALiveLabsRetirementLetsInNoRehearsalsNodeOfThatName(t *testing.T) {
 		if err := dialBetween(t, rehearsal.as(rehearsal.keys[0], live.records...), live.as(key, retired)); !errors.Is(err, ErrOtherFounding) {
 			t.Errorf("%s: %v", key.Name(), err)
 		}
-		if view := live.as(key, retired).registry.View(); view.mayLink(key.enrolment, rehearsal.keys[0].enrolment) {
+		if view := live.as(key, retired).registry.View(); !view.apart(key.enrolment, rehearsal.keys[0].enrolment) {
 			t.Errorf("%s would link", key.Name())
 		}
 	}

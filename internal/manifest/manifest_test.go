@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
@@ -187,7 +186,7 @@ func TestALaterReleasesManifest(t *testing.T) {
 
 func TestTheLargestNoteFits(t *testing.T) {
 	const most = math.MaxInt64
-	if size := len(frame(note{Flushed{Position{most, math.MaxUint32, most, most}, Extent{most, most, most}, Loss{ID: claim.ID{1}, At: most}}, most})); size > noteSize {
+	if size := len(frame(note{Flushed{Position{most, math.MaxUint32, most, most}, Extent{most, most, most}}, most})); size > noteSize {
 		t.Errorf("it has %d bytes", size)
 	}
 }

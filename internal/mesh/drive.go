@@ -70,9 +70,6 @@ func (m *Mesh) advance(todo *chores, give func(now time.Duration), first bool) b
 		m.notePolled(status.Polled)
 		m.status.Store(new(status))
 	}
-	if now-time.Duration(m.inputAt.Load()) > links.MaxSilence || m.machine.WithMajority() {
-		m.majorityAt.Store(int64(now))
-	}
 	m.inputAt.Store(int64(now))
 	for _, d := range out.Dials {
 		c := m.newConn(d.Link)

@@ -108,6 +108,16 @@ func (s *Store) ScanPool(from uint32, visit func(Pooled) bool) (next uint32, err
 	return uint32(slot), cmp.Or(s.Err(), err)
 }
 
+// EachPending calls fn with each claim that ScanPool visits, until it fails.
+func (s *Store) EachPending(fn func(claim.ID, claim.Block) error) error {
+	var failed error
+	_, err := s.ScanPool(0, func(p Pooled) bool {
+		failed = fn(p.ID, p.Block)
+		return failed == nil
+	})
+	return cmp.Or(failed, err)
+}
+
 // PendingIDs returns the ids that ScanPool visits, with the cached copies apart. Any that it misses were accepted or purged before it returned.
 func (s *Store) PendingIDs() (lasting, cached []claim.ID, err error) {
 	err = s.eachOrphan(func(w *pool.Waiting) error {

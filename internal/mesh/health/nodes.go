@@ -37,6 +37,8 @@ type Node struct {
 	Warnings []string
 	// Full is set if it has no room for publishes, and is not Silent.
 	Full bool
+	// RefilledAt is that of its report.
+	RefilledAt uint64
 	// MayHaveGoneBack is set if its disk could not save word of a change of release, and its report does not show its level either.
 	// It is also set if a node that is not Silent reports that it has.
 	MayHaveGoneBack bool
@@ -81,7 +83,7 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
 		}
-		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, mayHaveGoneBack(&report)}
+		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, report.RefilledAt, mayHaveGoneBack(&report)}
 		switch {
 		case !n.Seen || n.Age > silentAfter:
 			n.State, n.Why, n.Full = Silent, "", false

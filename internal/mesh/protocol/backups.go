@@ -6,7 +6,6 @@ import (
 	"tallowreach.example/echomem/internal/mesh/backupruns"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
-	"tallowreach.example/echomem/internal/mesh/losses"
 )
 
 // Bookmarks begins an input to that part.
@@ -34,12 +33,6 @@ func (m *Machine) outlastsDisk(saved, shared bool) bool {
 func (m *Machine) labTime() time.Time {
 	now, _ := m.clocks.Earliest()
 	return now
-}
-
-// Losses begins an input to that part.
-func (m *Machine) Losses(now time.Duration) *losses.Table {
-	m.observe(now)
-	return m.losses
 }
 
 // Holds begins an input to that part.

@@ -32,6 +32,8 @@ type Report struct {
 	Level uint64
 	// GoneBack has the keys, rising, of the peers that have greeted it with a lower level than the roster gives them.
 	GoneBack []uint64
+	// RefilledAt is the At of its manifest.Refill.
+	RefilledAt uint64
 }
 
 func (m *Health) fields(c *codec) {
@@ -62,6 +64,7 @@ func (m *Report) fields(c *codec) {
 	c.uint64(9, &m.Place)
 	c.flag(10, &m.Full)
 	c.text(11, &m.Notice)
+	number(c, 180, &m.RefilledAt)
 	number(c, 190, &m.Level)
 	c.keys(230, &m.GoneBack)
 }

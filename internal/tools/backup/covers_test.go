@@ -41,7 +41,7 @@ func (e exporter) lineAt(clock uint64) []byte {
 // export returns one with a claim at each clock from one up to another.
 func (e exporter) export(from, to uint64) []byte {
 	status := client.Status{Horizon: new(time.UnixMicro(50)), Authority: fmt.Sprintf("%x", e.Registry().Authority())}
-	content, _ := json.Marshal(headerOf(status, e.Registry().View().Records()))
+	content, _ := json.Marshal(headerOf(status, Vouched{}, e.Registry().View().Records()))
 	for clock := from; clock < to; clock++ {
 		content = fmt.Appendf(content, "\n%s", e.lineAt(clock))
 	}

@@ -19,6 +19,7 @@ import (
 	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk"
 )
 
 const (
@@ -35,15 +36,16 @@ type header struct {
 	Claims int64 `json:"claims"`
 	// Horizon is the node's. Of older claims, the export holds only those that the policy keeps.
 	Horizon *time.Time `json:"horizon,omitempty"`
+	Vouched
 	// Authority is the key that has signed the Records, in hex.
 	Authority string   `json:"authority,omitempty"`
 	Records   [][]byte `json:"records"`
 }
 
-func headerOf(s client.Status, records [][]byte) header {
+func headerOf(s client.Status, vouched Vouched, records [][]byte) header {
 	return header{
 		Format: formatName, Version: formatVersion, Node: s.Node, Time: time.Now().UTC(), Claims: int64(s.Claims), Horizon: s.Horizon,
-		Authority: s.Authority, Records: records,
+		Vouched: vouched, Authority: s.Authority, Records: records,
 	}
 }
 
@@ -63,7 +65,7 @@ type Exported struct {
 	Blocks  int64  `json:"blocks"`
 	// Horizon is set if older claims may have expired.
 	Horizon *time.Time `json:"horizon,omitempty"`
-	client.View
+	Vouched
 }
 
 var errExpiredMeanwhile = errors.New("claims expired while it ran, and it may not have reached them. Export again")
@@ -74,7 +76,7 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 	if err != nil {
 		return Exported{}, err
 	}
-	exported := Exported{Node: status.Node, Horizon: status.Horizon, View: status.View}
+	exported := Exported{Node: status.Node, Horizon: status.Horizon}
 	// The rest of the header is read only once the node has begun to send, and so has fixed the blocks:
 	// it then has the enrolment of every block's signer, and a horizon that accounts for all that is gone.
 	begun := false
@@ -91,8 +93,11 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		if err != nil {
 			return err
 		}
+		if exported.Refilled, err = refills(ctx, node); err != nil {
+			return err
+		}
 		exported.Records, exported.Horizon = len(records), now.Horizon
-		line, err := json.Marshal(headerOf(now, records))
+		line, err := json.Marshal(headerOf(now, exported.Vouched, records))
 		if len(records) > mostRecords || len(line) > mostHeaderBytes {
 			return fmt.Errorf("%w; use `echomem backup`", errHeaderTooLarge)
 		} else if err == nil {
@@ -100,7 +105,7 @@ func Export(ctx context.Context, node *client.Client, w io.Writer, progress Prog
 		}
 		return err
 	}
-	err = node.Export(ctx, writerFunc(func(lines []byte) (int, error) {
+	err = node.With(client.OnView(func(covered client.View) { exported.View = covered })).Export(ctx, writerFunc(func(lines []byte) (int, error) {
 		if err := begin(); err != nil {
 			return 0, err
 		}
@@ -137,6 +142,10 @@ func ExportFile(ctx context.Context, node *client.Client, path string, progress 
 }
 
 func exportFileOnce(ctx context.Context, node *client.Client, path string, progress Progress, note func(string)) (Exported, error) {
+	path, err := disk.FollowLinks(path)
+	if err != nil {
+		return Exported{}, err
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
 	if err != nil {
 		return Exported{}, err

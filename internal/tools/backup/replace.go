@@ -14,6 +14,10 @@ import (
 // Replace moves a whole, flushed export to a path. The file that was there goes only if the new one Covers it, and is
 // otherwise kept under a dated name. That is an error unless expiry could explain it, and then note is told instead.
 func Replace(ctx context.Context, next, path string, note func(string)) error {
+	path, err := disk.FollowLinks(path)
+	if err != nil {
+		return err
+	}
 	last, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := Covers(ctx, next, next); err != nil {

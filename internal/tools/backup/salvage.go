@@ -1,0 +1,46 @@
+package backup
+
+import (
+	"context"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+// A Survivor is a stopped node whose disk may have the last copy of some claims.
+type Survivor struct {
+	Name    string
+	Records [][]byte
+	// Each calls fn with its accepted claims, parents first, and then with its pending ones.
+	Each func(fn func(claim.ID, claim.Block) error) error
+}
+
+// Salvaged counts what a node made of a Survivor.
+type Salvaged struct {
+	Restored
+	// New is how many of the Accepted claims the node lacked.
+	New int64 `json:"new"`
+}
+
+// Salvage gives a node the records and claims of a survivor that it lacks. They arrive as those of a returning node do, so reads go on,
+// unless some are from before the lab's horizon. Those may be of bugs that were fixed long ago, and hold back reads as a restore does.
+// It ends no wait for a restore, since nothing says that the survivor had all of its lab's claims.
+func Salvage(ctx context.Context, node *client.Client, from Survivor, onRefusal func(id, cause string)) (salvaged Salvaged, err error) {
+	source := backedUp{records: from.Records, name: "salvage-" + from.Name, begin: func() bool { return false }, covers: func(string) bool { return false }}
+	err = salvaged.around(ctx, node, &source, func(start client.Status, h *hold) (whole bool, err error) {
+		sender := &blockSender{uploader: newUploader(node), onRefusal: onRefusal, before: func(earliest, latest uint64) error {
+			mayHaveExpired := start.Horizon != nil && int64(earliest) < start.Horizon.UnixMicro()
+			if !mayHaveExpired && !h.placed {
+				return nil
+			}
+			return h.place(ctx, earliest, latest)
+		}}
+		if err = from.Each(func(id claim.ID, b claim.Block) error { return sender.add(ctx, id, b) }); err == nil {
+			err = sender.flush(ctx)
+		}
+		h.sentAll = err == nil
+		salvaged.New, salvaged.Accepted, salvaged.Pending, salvaged.Refused = sender.accepted, sender.held+sender.accepted, sender.pending, sender.refused
+		return start.State == client.Ready, err
+	})
+	return salvaged, err
+}
