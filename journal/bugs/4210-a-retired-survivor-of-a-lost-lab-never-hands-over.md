@@ -36,4 +36,4 @@ We had the new lab dial its retired nodes of earlier foundings, and show each it
 Then a rehearsal retired one node of a live lab of four, as the recipe says, and came within reach while that node was cut off for 50 s. The node took the rehearsal's word. It still answered its agents with 403 at 40 s and at 90 s after the heal, in two runs, where it now gives 201.
 A large lab always has some machines cut off, and its rehearsal retires nearly all of them. So that would bring back 3705, to save a rekey. It was not kept.
 
-The case of the first is `test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py`.
+**Ended** by `echomem salvage`, which [takes the place of the handover](../design/what-an-export-vouches-for.md). Test: `TestSalvageBringsWhatAStoppedNodeAloneHolds`.

@@ -6,4 +6,4 @@ Found by a model that tested the fix of [5532](5532-exports-fail-after-a-restore
 
 **Not fixed, and no fix was built.** The claim is truly lost, and the error names `found --again`, which gives it up.
 
-Its case is `test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py`.
+**Ended** with the list of stored claims: [an export now says what it vouches for](../design/what-an-export-vouches-for.md).

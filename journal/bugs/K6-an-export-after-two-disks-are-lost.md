@@ -1,5 +1,7 @@
 # K6. An export succeeds without claims that only two lost disks held
 
+> Superseded by [An export says what it vouches for](../design/what-an-export-vouches-for.md).
+
 It was a known limit, from the project's own journal. With two disks of three wiped, an export to a pipe or a new name had what the third held, and exited 0.
 
 **Cause.** A wiped node knew that it had lost claims, but not which. Any sound peer cleared that.

@@ -1,5 +1,7 @@
 # A retired survivor of a lost lab hands over
 
+> Superseded by [An export says what it vouches for](what-an-export-vouches-for.md).
+
 ## The problem
 
 Two foundings never linked, so that a rehearsal could not end a live lab's keys. But the recipe for a lost lab founds it again, and retires the machines that are switched off. Such a machine may have the last copy of a 201, and could never hand it over ([4210](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md)).
