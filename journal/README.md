@@ -122,7 +122,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Repair and readiness
 
 - [A repair link that is pulled from one end keeps its watermark](design/a-link-that-is-pulled-from-one-end.md)
-- [A retired survivor of a lost lab hands over](design/a-survivor-hands-over.md)
+- [A retired survivor of a lost lab hands over](design/a-survivor-hands-over.md) (superseded)
 - [Answering throughout a heal](design/answering-in-a-heal.md) (superseded)
 - [Catching up faster](design/catching-up.md)
 - [Ready, but outside the tree](design/cold-start.md)
@@ -164,6 +164,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Halving the operator's pages](design/the-operators-pages.md)
 - [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
 - [Which claims wait for a backup](design/waiting-for-a-backup.md)
+- [An export says what it vouches for](design/what-an-export-vouches-for.md)
 - [What backups rest on](design/what-backups-rest-on.md)
 - [Who may call what](design/who-may-call-what.md)
 
@@ -341,7 +342,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [K47b. A refilled node refuses an overtaken retry](bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)
 - [K5. A side that is cut off drops by a policy that was loosened](bugs/K5-a-side-that-is-cut-off-drops-by-a-policy-that-was-loosened.md)
 - [K58. An audit missed claims that went and came back](bugs/K58-an-audit-missed-claims-that-went-and-came-back.md)
-- [K6. An export succeeds without claims that only two lost disks held](bugs/K6-an-export-after-two-disks-are-lost.md)
+- [K6. An export succeeds without claims that only two lost disks held](bugs/K6-an-export-after-two-disks-are-lost.md) (superseded)
 - [K63. Reads during a restore showed half of it](bugs/K63-reads-during-a-restore.md)
 - [K7. A backdated claim can expire between two backups](bugs/K7-a-backdated-claim-misses-every-backup.md)
 - [K71. A void leaves a run to a copy](bugs/K71-a-void-leaves-a-run-to-a-copy.md)
