@@ -61,7 +61,7 @@ type Request struct {
 	Confidence *float64   `json:"confidence,omitempty" minimum:"0" maximum:"1" doc:"From 0 to 1, kept to four places. A relay without one keeps its parent's."`
 	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N, where N is a position in the source's list, from 0. Dropped bodies and evidence stay dropped in later relays."`
 	At         time.Time  `json:"at,omitzero" doc:"When the agent observed, relayed or derived it, to the microsecond. Default now. It must lie between 1970 and 10 minutes after the status's lab_time."`
-	BuiltAt    time.Time  `json:"built_at,omitzero" doc:"Observations only: the time of the code under test, no later than at. Code from before a resolve reopens nothing. It needs feature level 3."`
+	BuiltAt    time.Time  `json:"built_at,omitzero" doc:"Observations only: the time of the code under test, no later than at. Code from before the at of a resolve reopens nothing. It needs feature level 3."`
 	// DefaultAt is set to the present by the client if both times are zero, so that a retry gives the same id.
 	DefaultAt time.Time `json:"default_at,omitzero" doc:"Without at: what to take as now. Unlike with at, the claim then follows its origin's retractions, or all that it retracts."`
 }
@@ -94,7 +94,7 @@ type Claim struct {
 	Line         string      `json:"line,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
 	Method       string      `json:"method,omitempty" doc:"The source's."`
 	BuiltAt      time.Time   `json:"built_at,omitzero" doc:"The source's."`
-	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise."`
+	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise. Only release 0.5.0 signed it."`
 	About        []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
 	Retracted    bool        `json:"retracted,omitzero" doc:"Its source was withdrawn. Its count does not change."`
 	WithdrawnBy  Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`

@@ -33,7 +33,7 @@ func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {
 		{"ai1 a|2 ar a|3 a.", 1, 1},
 		{"ai1 ar a|2 a.", 1, 1},
 		{"ai1 b|2 ar b.", 1, 1},
-		{"ai1 a|2 as a.", 1, 0},
+		{"ai1 a|2 as a.", 1, 1}, // the resolver had not seen it
 		{"ai1 a|2 as a|3 a.", 1, 1},
 	} {
 		var finding string

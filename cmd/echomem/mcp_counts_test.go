@@ -155,7 +155,8 @@ func TestMCPObservesAnOldBuildWithoutReopening(t *testing.T) {
 	t.Parallel()
 	node := startMCPLab(t, 1)[0]
 	ann, bob := connectAgent(t, node, 0), connectAgent(t, node, 1)
-	ann.call("resolve", object{"finding": ann.call("observe", sighting("crashes", object{"uri": "ann/log"}), "Count 1")["id"]}, "Count 1", "Resolved")
+	seen := ann.call("observe", sighting("crashes", object{"uri": "ann/log"}), "Count 1")["id"]
+	ann.call("resolve", object{"finding": seen, "at": time.Now()}, "Count 1", "Resolved")
 	old := sighting("crashes", object{"uri": "bob/log"})
 	old["built_at"] = "2026-03-04T12:00:00Z"
 	if answer := bob.call("observe", old, "Count 2"); dig(answer, "finding", "open_count") != 0.0 {

@@ -27,4 +27,4 @@ A resolve with no `--at` is made at noon, and code with a `--built-at` of 11:00 
 1. The fix was merged at 11:00, and does not work: open.
 2. The fix was merged at 11:30, and a fuzzer still runs the commit of 11:00: closed.
 
-To guess the fix from the builds that were seen invented 704 regressions in the model, and hid 176. What is left is 3352c, whose case is `test/open/3352c-an-undated-resolve-hides-a-fix-that-did-not-work.py`.
+To guess the fix from the builds that were seen invented 704 regressions in the model, and hid 176. That left 3352c. Such a resolve is now refused: [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md).

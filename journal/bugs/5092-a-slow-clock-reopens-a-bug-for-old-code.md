@@ -6,6 +6,6 @@ Found by a model that tried to break this release's fixes. On a node that was 4 
 
 **Fix.** A build follows only a resolve that is over 5 s ahead, which is more than a lab leaves uncorrected. With two hosts nothing corrects either. A fast resolver and a slow observer then look alike, and the bug opens, since the other answer would hide a regression.
 
-**Test.** `TestNoBuildFollowsAResolveThatIsOnlyALittleAhead`.
+**Test.** `TestTheTimeOfTheFixDecidesForBuilds`.
 
-What is left with two hosts is 5092b, whose case is `test/open/5092b-the-slow-host-of-two-reopens-a-bug-for-old-code.py`.
+That left 5092b, with two hosts. The fix's time now decides: [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md).

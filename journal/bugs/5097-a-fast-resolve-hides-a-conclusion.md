@@ -10,4 +10,4 @@ But the old log, imported again after the resolve and derived from again, then r
 **Not fixed yet.** Left to try: at signing, walk to the roots and take each run's time from its own finding. The mark must then name its root, or it would outlast that root's retraction, so it needs a new field and a rule of the count.
 We did not build the other way, to mark the crash itself for a resolve of any verdict of its subject. A right resolve of `reported` would then not close it before the false date.
 
-Its case is `test/open/5097-a-fast-resolve-hides-a-conclusion.py`.
+**Fixed since:** [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md).

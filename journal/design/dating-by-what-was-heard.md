@@ -1,6 +1,6 @@
 # Dating a sighting by what its node had heard
 
-Bugs 3265 and 3267.
+Bugs 3265 and 3267. **Superseded:** [a resolve now lists what it closes](a-resolve-lists-what-it-closes.md).
 
 ## The problem
 

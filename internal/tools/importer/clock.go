@@ -77,7 +77,7 @@ func (c *clock) date(ctx context.Context, node *client.Client, round []Item) err
 }
 
 // isNews reports whether an item from a pipe needs a date of its own. A result or fault does not
-// if it came at the moment of the import's date, and no resolve lies between.
+// if it came at the moment of the import's date, and its finding has no resolve, which may have listed that date.
 func (c *clock) isNews(ctx context.Context, node *client.Client, item Item) (bool, error) {
 	switch {
 	case item.observed == nil || item.read.Sub(c.next) > sameMoment:
@@ -87,5 +87,5 @@ func (c *clock) isNews(ctx context.Context, node *client.Client, item Item) (boo
 		return false, nil
 	}
 	page, err := node.FirstFindings(ctx, client.FindingQuery{Subject: item.observed.Subject, Verdict: item.observed.Verdict, Limit: 1})
-	return err == nil && len(page.Findings) > 0 && !page.Findings[0].ResolvedAt.Before(c.next), err
+	return err == nil && len(page.Findings) > 0 && page.Findings[0].Joined().ResolvedBy != "", err
 }

@@ -52,7 +52,7 @@ func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at t
 	if err != nil {
 		return at, err
 	}
-	came, date := item.read, item.date
+	came := item.read
 	var rivals []string // the origins whose runs it would take
 	query := client.ClaimQuery{Finding: finding, Since: slices.MinFunc([]time.Time{item.read, item.date}, time.Time.Compare), Limit: client.MaxLimit}
 	for c, err := range m.node.AllClaims(ctx, query) {
@@ -60,8 +60,7 @@ func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at t
 		case err != nil:
 			return at, err
 		// The node would move a mere date past the retraction.
-		case c.Kind == client.Retract && c.Agent == m.agent && madeAfter(c, came, now),
-			c.Kind == client.Resolve && c.At.After(came) && c.At.Before(date):
+		case c.Kind == client.Retract && c.Agent == m.agent && madeAfter(c, came, now):
 			return came, nil
 		case !item.named && len(item.fileRuns) > 1 && c.Agent != m.agent && standsOn(c, item.fileRuns) && !slices.Contains(rivals, c.Agent):
 			rivals = append(rivals, c.Agent)
