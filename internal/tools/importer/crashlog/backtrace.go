@@ -33,6 +33,9 @@ func (r *report) takeRust(line string, cache *frameCache) bool {
 		return r.inStack
 	}
 	if !r.inStack {
+		if r.taken == 1 { // the message
+			r.relay = max(r.relay, relayOf(line))
+		}
 		if prefix, ok := strings.CutSuffix(line, "stack backtrace:"); ok {
 			r.lead = len(strings.Fields(prefix))
 			r.startStack("")

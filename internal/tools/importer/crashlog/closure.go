@@ -1,7 +1,6 @@
 package crashlog
 
 import (
-	"regexp"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -14,29 +13,17 @@ import (
 var (
 	// closureFrame gives, from a frame's text, all between a closure's package and its numbers, and those.
 	closureFrame = pattern.Lazy(`^in (?:\S*/)?[^./ ]+\.(\S+?)((?:\.func|-range)[0-9]+(?:(?:\.func|\.|-range)[0-9]+)*) .*\.go:[0-9]+$`)
-	// formerClosureFrame takes a range's body for a function like any other.
-	formerClosureFrame = pattern.Lazy(`^in (?:\S*/)?[^./ ]+\.(\S+?)(\.func[0-9]+(?:\.(?:func)?[0-9]+)*) .*\.go:[0-9]+$`)
 	// maker matches the end of that: a function, a method with its receiver if that is a pointer, or an initialiser.
 	maker = pattern.Lazy(`(\(\*[^)]+\)\.)?[^.]+(\.[0-9]*)?$`)
 )
 
 // closureName returns a Go closure's maker and numbers, or "" for any other frame. One whose maker may have been
 // inlined is taken for its first, since only small makers are. A receiver that is no pointer looks like such a caller.
-func closureName(text string) string { return closureIn(closureFrame, text) }
-
-// formerClosure is a frame's closure for the former naming.
-func (f frame) formerClosure() string {
-	if !strings.Contains(f.function, "-range") {
-		return f.closure
-	}
-	return closureIn(formerClosureFrame, "in "+f.function+" "+f.file+f.line)
-}
-
-func closureIn(frame func() *regexp.Regexp, text string) string {
+func closureName(text string) string {
 	if !strings.Contains(text, ".func") && !strings.Contains(text, "-range") {
 		return ""
 	}
-	m := frame().FindStringSubmatch(noise().ReplaceAllString(text, ""))
+	m := closureFrame().FindStringSubmatch(noise().ReplaceAllString(text, ""))
 	if m == nil {
 		return ""
 	}

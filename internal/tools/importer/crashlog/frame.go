@@ -15,7 +15,10 @@ type frame struct {
 	address  string // in Go, the arguments too
 	function string // without its result, parameters and template arguments
 	closure  string // its name as closureName gives it, if it is one of Go
+	class    string // of a C++ method that only its own file can call, if the log gives it
+	provided string // in Rust, its name as a method of its trait, if it may be one
 	mayBeCxx bool   // by its file, if it has one
+	rust     bool
 	linkage  linkage
 	file     string
 	line     string // with its colon
@@ -23,7 +26,9 @@ type frame struct {
 	offset   string
 	library  string // the folder or name of the library that it is in, if any
 
-	overruled bool // only the user has said that it is in a library
+	repository string // of its package, in Go
+
+	overruled bool // its folder does not say that it is in a library
 	bare      bool // function has no scope or package, and may have lost one
 	ownNew    bool // though foreign by its name, it is operator new or delete of a file's own class, as gcc prints that
 	foreign   bool // not the program's own
@@ -125,8 +130,11 @@ func parseFrame(text string, rust bool) frame {
 	if signature != "<unknown>" {
 		f.function, library = functionName(signature, f.file, rust)
 	}
-	if !rust && !rustSign().MatchString(signature) {
+	if f.rust = rust || rustSign().MatchString(signature); f.rust {
+		f.provided = providedName(signature, f.file)
+	} else {
 		f.linkage = linkageOf(signature, f.function)
+		f.class, f.repository = f.localClass(signature), goHosted().FindString(f.function)
 	}
 	f.foreign = library || f.saysNothing(signature)
 	f.closure, f.mayBeCxx = closureName(f.text), f.file != "" && !otherLanguage().MatchString(f.file)

@@ -11,7 +11,8 @@ import (
 const goPatience = 200
 
 var (
-	goroutineLine = pattern.Lazy(`goroutine ([0-9]+) .*\[.*\]:$`)
+	// goroutineLine may have labels after the state, as in `goroutine 8 [running] {method: Get}:`.
+	goroutineLine = pattern.Lazy(`goroutine ([0-9]+) .*\[.*\].*:$`)
 	// goCall takes only what a function's name and its arguments can hold, since a prefix may touch the name.
 	goCall   = pattern.Lazy(`((?:[\pL\pN_./%~+-]|\(\*?[^\s()]+\)|\b\[[^\s\]]+\])+)\(((?:0x[0-9a-f]+|[{}, .?_])*)\)$`)
 	goSource = pattern.Lazy(`(\S+):[0-9]+( \+0x.*)?$`)
@@ -30,6 +31,7 @@ func (r *report) takeGo(line string, cache *frameCache) bool {
 		r.ended = !r.tentative
 		if r.tentative && m[1] != "0" { // which is the scheduler
 			r.tentative, r.values = false, r.values+" "+m[1]
+			r.labelled = isLabelled(line)
 			r.margin = len(strings.Fields(strings.TrimSuffix(line, m[0])))
 			r.startStack("")
 		}
@@ -64,6 +66,9 @@ func (r *report) takeQuoted(line string, cache *frameCache) {
 
 // faultsStacks returns the stacks that show where the fault began.
 func (r *report) faultsStacks() []stack {
+	if stuck := r.goroutines.ofProgram(); r.hangs && len(stuck) > 0 {
+		return stuck
+	}
 	if q := r.quoted; q != nil && q.err == nil && len(q.first()) > 1 {
 		return q.stacks
 	}
@@ -137,7 +142,7 @@ func (r *reader) noteGoroutine(number int, raw []byte) {
 		}
 		r.headless = 0
 	}
-	if bytes.Contains(raw, []byte("[running]:")) && (r.open == nil || !r.open.tentative || r.open.ended) && goroutineLine().MatchString(plain(raw)) && !r.open.raisesAgain() {
+	if bytes.Contains(raw, []byte("[running]")) && (r.open == nil || !r.open.tentative || r.open.ended) && goroutineLine().MatchString(plain(raw)) && !r.open.raisesAgain() {
 		r.headless = number
 	} else if r.headless != 0 && goDump().Match(raw) {
 		r.headless = 0

@@ -22,6 +22,8 @@ const (
 	lockOrder     = "lock-order-inversion"
 	threadLeak    = "thread-leak"
 	stackOverflow = "stack-overflow"
+	deadlocked    = "deadlock"
+	timedOut      = "timeout"
 )
 
 const (
@@ -51,6 +53,10 @@ var (
 		`|(makeslice|growslice|unsafe\.(Slice|String)): (len|cap|ptr) (out of range|is nil and len is not zero)|(hash of unhashable|comparing uncomparable) type` +
 		`|cannot convert slice with length [0-9]+ to array or pointer to array with length [0-9]+|cgo (argument|result|function result) (has|is) (unpinned )?Go pointer` +
 		`|range function (continued iteration|recovered a loop body panic))`)
+	// goPlainError has those that lack the words "runtime error".
+	goPlainError = pattern.Lazy(`^(assignment to entry in nil map|close of (closed|nil) channel|send on closed channel|interface conversion|makechan: size out of range` +
+		`|panic called with nil argument|value method|test timed out|sync: (negative WaitGroup counter|WaitGroup (is reused|misuse)|inconsistent mutex state)` +
+		`|sync/atomic: (store|swap|compare and swap) of (nil|inconsistently typed) value|unaligned 64-bit atomic operation|hash of unhashable type)\b`)
 	goThrow = pattern.Lazy(`^(all goroutines are asleep - deadlock!|concurrent map (writes|read and map write|iteration and map write)|stack overflow|out of memory|fault$` +
 		`|runtime: (out of memory|cannot allocate memory)|sync: (unlock|R?Unlock) of unlocked (RW)?[mM]utex|unexpected signal( during runtime execution)?|thread exhaustion` +
 		`|checkptr: [a-z ]+$|found (bad pointer in Go heap|pointer to free object)|invalid pointer found on stack|go of nil func value|no goroutines)`)
@@ -167,6 +173,10 @@ func startGoPanic(m []string) *report {
 	}
 	r := startGo(panicked, "panic")
 	r.values, _, _ = strings.Cut(m[1], " [recovered")
+	if message := goPlainError().FindString(strings.TrimPrefix(m[1], "runtime error: ")); message != "" {
+		r.heading, r.goKind = "Go: panic: "+message, kindOf(strings.ReplaceAll(message, ":", ""))
+		r.hangs = r.goKind == timedOut
+	}
 	return r
 }
 
@@ -180,13 +190,15 @@ func startGoSignal(m []string) *report {
 
 func startGoFatal(m []string) *report {
 	if message := goThrow().FindString(m[1]); message != "" {
-		return startGo(kindOf(message), "fatal error: "+message)
+		r := startGo(kindOf(message), "fatal error: "+message)
+		r.hangs = r.kind == deadlocked
+		return r
 	}
 	return startGo(goFatal, "fatal error")
 }
 
 func startRustPanic(m []string) *report {
-	return &report{syntax: rustSyntax, kind: panicked, heading: strings.TrimSuffix("Rust: panicked at "+m[2], " at "), site: m[2], values: m[1]}
+	return &report{syntax: rustSyntax, kind: panicked, heading: strings.TrimSuffix("Rust: panicked at "+m[2], " at "), site: m[2], values: m[1], relay: relayOf(m[0])}
 }
 
 var (
@@ -201,7 +213,9 @@ var (
 		"requested-allocation-size":                           "allocation-size-too-big",
 		"allocator-is-out-of-memory-trying-to-allocate-bytes": "out-of-memory",
 		"invalid-memory-address-or-nil-pointer-dereference":   "nil-dereference",
-		"all-goroutines-are-asleep---deadlock!":               "deadlock",
+		"all-goroutines-are-asleep---deadlock!":               deadlocked,
+		"test-timed-out":                                      timedOut,
+		"value-method":                                        "nil-dereference", // "value method T.f called using nil *T pointer"
 		"concurrent-map-read-and-map-write":                   "concurrent-map-access",
 		"concurrent-map-iteration-and-map-write":              "concurrent-map-access",
 		"concurrent-map-writes":                               "concurrent-map-access",

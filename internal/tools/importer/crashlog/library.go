@@ -26,6 +26,8 @@ var (
 	sharedObject = pattern.Lazy(`\.so(\.[0-9]|$)|\.(dylib|(?i:dll))$`)
 	// goRepository matches as much of a function's package as names its repository on most hosts.
 	goRepository = pattern.Lazy(`^[^/]+(/[^./]+){1,2}`)
+	// goHosted matches the same, but only of a path that starts with a host.
+	goHosted = pattern.Lazy(`^[\w-]+(\.[\w-]+)+(/[^./]+){1,2}`)
 	// crateFolder gives the name in a fetched crate's folder, without its version or commit.
 	crateFolder = pattern.Lazy(`/git/checkouts/([^/]+)-[0-9a-f]{16}/[^/]+/$|([^/]+?)(?:-[0-9]+\.[0-9]+\.[^/]+)?/$`)
 	stackStart  = pattern.Lazy(`start_thread$|thread_start$|^_dl_init$|^_start$`)
@@ -127,6 +129,50 @@ func (f frame) claims(library string) bool {
 	return f.library == library && (f.entry || rustMain().MatchString(f.function))
 }
 
+// unit returns the Go repository or the crate that a function's name gives, or "". Unlike its folder, that is the same in every build.
+func (f frame) unit() string {
+	if crate, _, found := strings.Cut(f.function, "::"); f.rust && found {
+		return crate
+	}
+	return f.repository
+}
+
+// adoptProject gives the program the module or crate that has the project's name, wherever that was built from.
+func (o Options) adoptProject(frames []frame) {
+	for i, f := range frames {
+		if o.isProject(f.unit()) {
+			frames[i].library = ""
+		}
+	}
+}
+
+func (o Options) isProject(unit string) bool {
+	return unit != "" && strings.EqualFold(withoutDashes.Replace(baseName(unit)), withoutDashes.Replace(baseName(o.Project)))
+}
+
+// doubtTopModule takes the top frame's module or crate for a library if another calls it. A dependency that `replace` or `path`
+// takes from a local folder looks like the program's own code, and must be named as it is where it was fetched.
+func (o Options) doubtTopModule(frames []frame) {
+	if len(frames) == 0 || frames[0].unit() == "" || o.isProject(frames[0].unit()) {
+		return
+	}
+	caller := slices.IndexFunc(frames, func(f frame) bool { return f.unit() != frames[0].unit() })
+	for i := range caller {
+		if said, _ := o.owner(frames[i]); said == "" && frames[i].library == "" {
+			frames[i].library, frames[i].overruled = frames[i].unit(), true
+		}
+	}
+}
+
+// withoutGosCallers leaves out Go's own packages where they only call back, as encoding/json calls an UnmarshalJSON.
+func (by naming) withoutGosCallers(frames []frame) []frame {
+	top := libraryFrames(frames)
+	if first := slices.IndexFunc(frames, outsideGo); by.current() && first >= 0 {
+		top = first
+	}
+	return append(frames[:top], slices.DeleteFunc(frames[top:], func(f frame) bool { return !outsideGo(f) })...)
+}
+
 // libraryFrames counts those on top.
 func libraryFrames(frames []frame) (n int) {
 	for n < len(frames) && frames[n].library != "" {
@@ -137,9 +183,13 @@ func libraryFrames(frames []frame) (n int) {
 
 // cutLibraries returns the libraries' frames on top that name a fault, and their callers. With no
 // caller any of the libraries may be the program, so each has its frames.
-func cutLibraries(frames []frame) (top, callers []frame) {
-	if n := libraryFrames(frames); n < len(frames) {
+func (by naming) cutLibraries(frames []frame) (top, callers []frame) {
+	switch n := libraryFrames(frames); {
+	case n == len(frames):
+	case frames[0].line == "" && frames[0].module != "", frames[0].library == goItself: // surely not the program's
 		return firstFrames(frames[:n]), frames[n:]
+	default:
+		return by.leading(frames[:n]), frames[n:]
 	}
 	taken := map[string]int{}
 	for _, f := range frames {

@@ -2,15 +2,16 @@ package crashlog
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
 )
 
 // A memoryHistory is what a sanitizer says, after a fault's stack, of the memory: where it lies, and who allocated and freed it.
-// It is only for the fault's text. It reads the lines beside the report, so that it cannot change a name or a run.
+// It reads the lines beside the report, so that it cannot change a run.
 type memoryHistory struct {
-	text  []byte // which is parsed only for a fault's first report
+	text  []byte
 	ended bool
 }
 
@@ -53,6 +54,31 @@ func (h *memoryHistory) stacks(cache *frameCache) (stacks []stack) {
 		}
 	}
 	return stacks
+}
+
+// history names the code that freed the memory, or else that allocated it. That may well have the bug, while the fault is in
+// an innocent reader which many bugs share. It returns "" if that code is among top, the frames that name the fault already.
+func (by naming) history(stacks []stack, top []frame) string {
+	for _, s := range stacks {
+		act, _, found := strings.Cut(strings.TrimPrefix(s.title, "previously "), " by thread ")
+		own, _ := by.ownFrames(s.frames, "")
+		if !found || len(own) == 0 {
+			continue
+		}
+		named := func(f frame) bool {
+			return slices.ContainsFunc(top, func(t frame) bool { return t.name() == f.name() && t.file == f.file })
+		}
+		libraries, callers := by.cutLibraries(own)
+		frames := slices.Concat(libraries, throughFirstFile(callers))
+		if named(frames[0]) && len(libraries) == 0 {
+			return ""
+		}
+		if shared := slices.IndexFunc(frames[len(libraries):], named); shared >= 0 {
+			frames = frames[:len(libraries)+shared+1]
+		}
+		return ", " + act + " in " + baseName(frames[0].file) + " " + strings.Join(functionsOf(frames), " < ")
+	}
+	return ""
 }
 
 // withoutStartUp leaves out the frames beneath the program's outermost own one, such as a fuzzer's loop and the C library's start.

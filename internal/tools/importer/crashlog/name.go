@@ -1,6 +1,7 @@
 package crashlog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,13 +13,15 @@ import (
 )
 
 const (
-	// namedFrames is how many frames name a fault. One would join all callers of
+	// namedFrames is the fewest frames that name a fault. One would join all callers of
 	// a helper that copies, and many would split a bug by each way of reaching it.
 	namedFrames = 3
-	// maxHelpers is how many frames of the program's own helpers may come on top of those.
+	// maxHelpers is how many frames in a row may be taken for the program's own helpers.
 	maxHelpers = 5
-	// maxLibraryFrames bounds the name of a stack that has only libraries, since a subject has a limit.
+	// maxLibraryFrames bounds the name of a stack that has only libraries.
 	maxLibraryFrames = 3 * namedFrames
+	// maxName leaves room for the project in a subject. A hash stands for the rest of a longer name.
+	maxName = 768
 )
 
 // A name is what makes a report one fault and not another.
@@ -49,18 +52,14 @@ func (r *report) name(by naming) (n name, err error) {
 	if r.syntax == sanitizerSyntax && !slices.ContainsFunc(r.first(), r.atSite) && !passes(r.first(), r.site) {
 		r.stacks = nil // printed by something else
 	}
-	if err := r.checkSite(by.HasFile); err != nil {
+	if err := r.checkSite(by.HasFile); err != nil && !by.forRun {
 		return n, err
 	}
-	kind := r.exactKind()
+	kind, history := r.exactKind(), ""
 	var sides []string
-	stacks := r.faultsStacks()
-	if by.forRun || by.former {
-		stacks = r.stacks
-	}
-	for _, s := range stacks {
+	for _, s := range r.stacksFor(by) {
 		own, _ := by.ownFrames(r.withSitesCrate(s.frames), kind)
-		if !by.forRun && !by.former && !r.twoSided() && len(own) > 0 && !slices.ContainsFunc(own, func(f frame) bool { return f.library != goItself }) {
+		if !by.forRun && !r.twoSided() && len(own) > 0 && !slices.ContainsFunc(own, outsideGo) {
 			return n, errOnlyGo
 		}
 		if kind == leaked && endsInLibrary(own, s.frames) {
@@ -92,6 +91,9 @@ func (r *report) name(by naming) (n name, err error) {
 			}
 		}
 		sides = append(sides, side)
+		if by.current() && !r.twoSided() {
+			history = by.history(r.history, top)
+		}
 	}
 	switch slices.Sort(sides); {
 	case len(sides) > 0:
@@ -105,12 +107,34 @@ func (r *report) name(by naming) (n name, err error) {
 		return n, errNoFrame
 	}
 	access, _, _ := strings.Cut(r.access, " ")
-	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")), " "), "?")
+	if by.current() {
+		kind = cmp.Or(r.goKind, kind) + " " + r.thrown.name(r.first())
+	}
+	if r.hangs && !by.former { // where any number of workers may wait at one place
+		sides = slices.Compact(sides)
+	}
+	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")+history), " "), "?")
 	if n.text == "" {
 		return n, errNoFrame
 	}
+	if by.current() && len(n.text) > maxName {
+		n.text = strings.TrimSpace(strings.ToValidUTF8(n.text[:maxName], "")) + " " + shortHash(n.text)
+	}
 	return n, nil
 }
+
+// stacksFor returns the stacks that a naming goes by.
+func (r *report) stacksFor(by naming) []stack {
+	switch {
+	case by.former && r.labelled:
+		return r.goroutines.firstUnlabelled()
+	case by.former && r.hangs, by.forRun && !r.hangs:
+		return r.stacks
+	}
+	return r.faultsStacks()
+}
+
+func outsideGo(f frame) bool { return f.library != goItself }
 
 // place is the file and line of the report's site, or "" unless that is in the program's own code.
 func (r *report) place() string {
@@ -128,11 +152,16 @@ func (r *report) place() string {
 var cratePath = pattern.Lazy(`^[^/:]+(/.*)?$|[^/]+/src/([^/]+/){0,2}[^/]+$|[^/]*$`)
 
 func hashOf(frames []frame) string {
-	hash := sha256.New()
+	var names strings.Builder
 	for _, f := range frames {
-		hash.Write([]byte(f.name() + "\n"))
+		names.WriteString(f.name() + "\n")
 	}
-	return fmt.Sprintf("#%x", hash.Sum(nil)[:8])
+	return shortHash(names.String())
+}
+
+func shortHash(text string) string {
+	hash := sha256.Sum256([]byte(text))
+	return fmt.Sprintf("#%x", hash[:8])
 }
 
 var (
@@ -201,19 +230,20 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 		}
 	}
 	adoptLibraries(own)
+	if by.current() {
+		by.adoptProject(own)
+	}
 	by.overrule(own)
-	switch {
-	case by.forRun:
+	if by.forRun {
 		spellForRun(own, at)
-	case by.former:
-		for i := range own {
-			own[i].closure = own[i].formerClosure()
-		}
-		spell(own, at, kind == stackOverflow)
-	default:
-		spell(own, at, kind == stackOverflow)
-		top := libraryFrames(own) // below those, Go's own packages only call back, unless they recur
-		own = append(own[:top], slices.DeleteFunc(own[top:], func(f frame) bool { return f.library == goItself && kind != stackOverflow })...)
+	} else {
+		by.spell(own, at, kind == stackOverflow)
+	}
+	if !by.forRun && kind != stackOverflow {
+		own = by.withoutGosCallers(own)
+	}
+	if by.current() && kind != stackOverflow {
+		by.doubtTopModule(own)
 	}
 	if !slices.ContainsFunc(own, func(f frame) bool { return f.function != "" }) {
 		return own, entered
@@ -226,12 +256,13 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 	return slices.DeleteFunc(own, func(f frame) bool { return f.system }), entered
 }
 
-// settled reports whether more frames could not change the name.
+// settled reports whether more frames could not change the run.
 func settled(frames []frame) bool { return runNaming.settled(frames) }
 
 func (by naming) settled(frames []frame) bool {
 	own, entered := by.ownFrames(frames, "")
-	return entered || len(own)-libraryFrames(own) > namedFrames
+	callers := own[libraryFrames(own):]
+	return entered || len(callers) > len(by.leading(callers))
 }
 
 // cutShort reports whether the report may have lost a part of its name.
@@ -258,12 +289,36 @@ func (by naming) topFrames(kind string, own []frame) []frame {
 		helper = allocator()
 	}
 	helpers, own := cutHelpers(own, helper)
-	libraries, callers := cutLibraries(own)
+	libraries, callers := by.cutLibraries(own)
 	if len(libraries) == 0 {
-		return slices.Concat(helpers, firstFrames(callers))
+		return slices.Concat(helpers, by.leading(callers))
 	}
 	callersHelpers, callers := cutHelpers(callers, helper)
-	return slices.Concat(helpers, libraries, callersHelpers, firstFrames(callers))
+	return slices.Concat(helpers, libraries, callersHelpers, by.leading(callers))
+}
+
+// leading returns the first three frames, or more while they are all in one file.
+func (by naming) leading(frames []frame) []frame {
+	if top := throughFirstFile(frames); by.current() && len(top) > namedFrames {
+		return top
+	}
+	return firstFrames(frames)
+}
+
+// throughFirstFile returns the frames up to the first in another file. Those before it may all be helpers that many
+// bugs share: get_u8 < get_u16 < get_varint of util.c says nothing until read_header follows. A function that
+// recurs is kept once, since its depth goes by the input.
+func throughFirstFile(frames []frame) (top []frame) {
+	for i, f := range frames {
+		recurs := slices.ContainsFunc(top, func(above frame) bool { return above.name() == f.name() && above.file == f.file })
+		if !recurs || i < namedFrames {
+			top = append(top, f)
+		}
+		if len(top) > maxHelpers || baseName(f.file) != baseName(frames[0].file) {
+			break
+		}
+	}
+	return top
 }
 
 func cutHelpers(frames []frame, helper *regexp.Regexp) (helpers, callers []frame) {

@@ -9,6 +9,8 @@ import (
 
 // Options are what a user knows, and a log does not say.
 type Options struct {
+	// Project is the name of what was run. A Go module or a crate of that name is its own.
+	Project string
 	// Own and Library say whose code is. Each is a part of a source's path, a module's name, or the start of a function's.
 	Own, Library []string
 	// HasFile reports whether the project has a file of some name. It is nil if the project is not at hand.
@@ -19,9 +21,12 @@ type Options struct {
 type naming struct {
 	Options
 	forRun bool
-	// former names a Go crash as stored findings may: by its last stack, with Go's own callers, and with a range's body as it is printed.
+	// former names a fault as release 0.5.0 did, so that an import can find the reports that were published then.
 	former bool
 }
+
+// current reports the naming that is published. The others are stored formats, which no new rule may change.
+func (by naming) current() bool { return !by.forRun && !by.former }
 
 // owner returns the longest of the user's patterns that fits a frame, and whether it says that the frame is a library's.
 func (o Options) owner(f frame) (pattern string, library bool) {

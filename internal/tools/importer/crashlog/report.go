@@ -35,6 +35,7 @@ type report struct {
 	syntax   syntax
 	heading  string
 	kind     string
+	goKind   string // what kind of panic it is, if Go's runtime has said
 	access   string // such as "READ of size 4"
 	site     string // where a check of UBSan failed, or Rust panicked
 	message  string // of that check
@@ -52,6 +53,12 @@ type report struct {
 	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
 	stacks []stack
 	memory memoryHistory
+	// history has the stacks of memory, once the report has ended.
+	history []stack
+	// goroutines has all of them, if the report hangs or is labelled.
+	goroutines goroutines
+	// thrown is the C++ exception that led to an abort.
+	thrown exception
 	// quoted has the stack in a Go panic's message, if that lacks its first line.
 	quoted *report
 	// wrapped is what has come so far of the rest of a heading that was broken off.
@@ -63,8 +70,7 @@ type report struct {
 	// needsSummary is set if that report had no stack yet, so that only a summary says whose the next is.
 	needsSummary bool
 
-	doubtful    bool  // the program's output may have run into the name of the site's file
-	confirmed   bool  // a frame or a summary has given that name
+	confirmed   bool  // a frame or a summary has given the name of the site's file
 	gap         bool  // other output has come between UBSan's line and any stack
 	taken       int   // lines since the heading
 	tentative   bool  // it may be the program's own words, until a stack follows
@@ -82,6 +88,9 @@ type report struct {
 	wild        bool  // the sanitizer has said that the program jumped to where it has no code
 	indent      int   // in Go, of the heading
 	recovered   bool  // Go's heading says that another panic follows
+	hangs       bool  // in Go, it is a deadlock or a time-out, in which the first goroutine may only wait for others
+	labelled    bool  // in Go, the first goroutine has a profiler's labels
+	relay       relay // in Rust, whether it only passes on another thread's panic
 }
 
 // A stack is a list of frames, innermost first.
@@ -148,7 +157,7 @@ func (r *report) absorb(next *report) bool {
 }
 
 // text is the body of the fault's claim.
-func (r *report) text(cache *frameCache) string {
+func (r *report) text(*frameCache) string {
 	lines := []string{r.heading}
 	if r.message != "" {
 		lines[0] += ": " + baseName(r.site) + ": runtime error: " + r.message
@@ -156,7 +165,8 @@ func (r *report) text(cache *frameCache) string {
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	for _, s := range slices.Concat(r.faultsStacks(), r.memory.stacks(cache)) {
+	stacks := r.faultsStacks()
+	for _, s := range slices.Concat(stacks[:min(len(stacks), maxStacks)], r.history) {
 		s.frames = withoutStartUp(s.frames)
 		if s.title != "" {
 			lines = append(lines, s.title)

@@ -8,6 +8,7 @@ import (
 
 // gcc names a C++ function that only its own file can call without any scope, and clang gives all of it. The two
 // meet only if clang's scope goes, so wherever gcc may have left it out a function is known by its file and bare name.
+// A method keeps its class all the same, since Reader::get and Writer::get are often in one file and have the same callers.
 
 // A linkage says which files can call a C++ function, as far as its signature tells.
 type linkage int
@@ -40,6 +41,23 @@ func linkageOf(signature, name string) linkage {
 	return anyFile
 }
 
+// localClass returns the class of a method that only its own file can call, or "". A lambda's class has no name that lasts.
+func (f frame) localClass(signature string) string {
+	if f.linkage != ownFile {
+		return ""
+	}
+	scope, bare := splitScope(f.function)
+	class := scope[strings.LastIndexByte(scope, ':')+1:]
+	signature = anonymous().ReplaceAllString(signature, "()::") // as a function's scope ends
+	switch {
+	case class == "lambda", strings.Contains(signature, ")::"+bare):
+		return ""
+	case strings.Contains(signature, ")::"+class), methodSign().MatchString(signature), !inNamespace().MatchString(f.function):
+		return class
+	}
+	return "" // a namespace, as in png::detail::f((anonymous namespace)::Row)
+}
+
 // splitScope parts a function's name from its scope.
 func splitScope(name string) (scope, bare string) {
 	scope, _, _ = strings.Cut(name, "::operator ") // whose type may have a scope too
@@ -70,7 +88,7 @@ var (
 )
 
 // spell gives each of the program's frames the name that every build's log can. at has the place of each in its stack.
-func spell(own []frame, at []int, recursion bool) {
+func (by naming) spell(own []frame, at []int, recursion bool) {
 	for i := range own {
 		f := &own[i]
 		caller, direct := callerOf(own, at, i)
@@ -79,6 +97,9 @@ func spell(own []frame, at []int, recursion bool) {
 			continue
 		}
 		f.function = f.sharedName(caller, direct)
+		if by.current() && f.provided != "" {
+			f.function = f.provided
+		}
 		if f.function == "" || f.entry || !f.mayBeCxx {
 			continue
 		}
@@ -93,6 +114,11 @@ func spell(own []frame, at []int, recursion bool) {
 			_, f.function = splitScope(f.function)
 		}
 		f.bare = !strings.Contains(f.function, "::")
+	}
+	for i, f := range own {
+		if by.current() && f.class != "" {
+			own[i].function = f.class + "::" + f.function
+		}
 	}
 }
 

@@ -51,9 +51,9 @@ var (
 	rustMethod = pattern.Lazy(`^<(.+?)(?: as (.+))?>(::.*)$`)
 )
 
-// rustName writes a method as Type::f or Type::Trait::f, with no hash and no type arguments, in either of Rust's manglings.
-func rustName(signature, file string) (name string, library bool) {
-	name = rustEscape().ReplaceAllStringFunc(rustEscapes.Replace(rustHash().ReplaceAllString(signature, "")), func(escape string) string {
+// rustPath returns a symbol with no escapes, hash or type arguments.
+func rustPath(signature string) string {
+	name := rustEscape().ReplaceAllStringFunc(rustEscapes.Replace(rustHash().ReplaceAllString(signature, "")), func(escape string) string {
 		code, _ := strconv.ParseUint(escape[2:4], 16, 7) // the pattern has only hex digits
 		return string(rune(code))
 	})
@@ -61,7 +61,12 @@ func rustName(signature, file string) (name string, library bool) {
 	for before := ""; name != before; {
 		before, name = name, rustGenerics().ReplaceAllString(name, "$1")
 	}
-	name = rustLength().ReplaceAllString(strings.ReplaceAll(name, "\x00", "<"), "$1]")
+	return rustLength().ReplaceAllString(strings.ReplaceAll(name, "\x00", "<"), "$1]")
+}
+
+// rustName writes a method as Type::f or Type::Trait::f, in either of Rust's manglings.
+func rustName(signature, file string) (name string, library bool) {
+	name = rustPath(signature)
 	var owner, trait, rest string
 	if m := rustImpl().FindStringSubmatch(name); m != nil {
 		owner, trait, rest = m[2], m[1], m[3]

@@ -45,8 +45,8 @@ var (
 	compiledFile = pattern.Lazy(`(?i)\.(c|cc|cpp|cxx|c\+\+|h|hh|hpp|hxx|m|mm|inc|inl|ipp|tcc):[0-9]+`)
 
 	errUnknownCheck = errors.New("this looks like a report of UBSan, but its message is not one that UBSan is known to write")
+	errBareName     = errors.New("the report has no stack, so the program's output may have run into the file's name at its start; give the project's folder with --root, or run it with UBSAN_OPTIONS=print_stacktrace=1")
 	errNoSuchFile   = errors.New("no file below --root has the name at the start of this report, so the program's output may have run into it; run it with UBSAN_OPTIONS=print_stacktrace=1")
-	errGlued        = errors.New("the program's output may have run into the file's name at the start of this report; run it with UBSAN_OPTIONS=print_stacktrace=1, or give UBSan a log_path")
 )
 
 // startUndefined returns nil for a line of the program's own.
@@ -72,55 +72,27 @@ func (r *report) confirmSite(file, line string) bool {
 	if baseName(siteFile) != baseName(file) {
 		r.site = file + r.site[len(siteFile):]
 	}
-	r.doubtful, r.confirmed = false, true
+	r.confirmed = true
 	return true
 }
 
-// checkSite refuses a file's name that the program's output may have run into. Where the project's files are at hand, they decide a bare name.
+// checkSite refuses a file's name that the program's output may have run into, as "loading" does in loadingsum.c:3.
+// Only a frame, a summary or the project's files can bear out a bare name. After a folder it is safe.
 func (r *report) checkSite(hasFile func(string) bool) error {
 	file, line := splitSource(r.site)
 	switch {
 	case r.message == "" || r.confirmed || slices.ContainsFunc(r.first(), func(f frame) bool { return baseName(f.file) == baseName(file) }):
-	case hasFile != nil && line != "" && file == baseName(file):
-		if !hasFile(file) {
-			return errNoSuchFile
-		}
-	case r.doubtful:
-		return errGlued
+	case line == "" || file != baseName(file):
+	case hasFile == nil:
+		return errBareName
+	case !hasFile(file):
+		return errNoSuchFile
 	}
 	return nil
 }
 
 // atSite reports a frame that is where UBSan's check failed.
 func (r *report) atSite(f frame) bool { return r.confirmSite(f.file, f.line) }
-
-var (
-	fileName = pattern.Lazy(`^[\pL\pN_][-\pL\pN_+]*(\.[-\pL\pN_+]+)*$`)
-	// randomText has digits among its letters more than once, or a case that keeps turning.
-	randomText = pattern.Lazy(`\pN\pL+\pN+\pL|\p{Ll}\p{Lu}+(\p{Ll}{1,2}\p{Lu}+){3}`)
-	// longText is random too, unless it is camelWords.
-	longText   = pattern.Lazy(`[\pL\pN]{48,}`)
-	camelWords = pattern.Lazy(`^\p{Ll}{0,16}(\p{Lu}\p{Ll}{1,16})*$`)
-	plainWord  = pattern.Lazy(`^\pL[-\pL_]*[.,:=]*$`)
-)
-
-// mayBeGlued reports whether a site's file name may start with the program's output. Before it on the line
-// came prefix. A CI's prefix has no plain words, ends in a mark of its own, or starts the line above too.
-func mayBeGlued(site, prefix, above string) bool {
-	file, line := splitSource(site)
-	name := baseName(file)
-	switch {
-	case line == "":
-		return false
-	case !fileName().MatchString(name) || randomText().MatchString(name) || !camelWords().MatchString(longText().FindString(name)):
-		return true
-	case name != file || strings.ContainsAny(prefix[max(len(prefix)-3, 0):], "|]>"):
-		return false
-	}
-	return strings.HasSuffix(prefix, ":") || slices.ContainsFunc(strings.Fields(prefix), func(word string) bool {
-		return plainWord().MatchString(word) && !slices.Contains(strings.Fields(above), word)
-	})
-}
 
 // follows reports whether next is only what the undefined behaviour in r led to. clang's UBSan checks one
 // bad pointer twice and then reports the signal, where gcc's says nothing after the first check.
