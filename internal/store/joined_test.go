@@ -189,6 +189,10 @@ func TestExplainSuggestsSubjectsThatDifferInALineOrACaller(t *testing.T) {
 		{"png gcc -Wdouble-free src/read.c:16:3-16:10", "png gcc -Wdouble-free src/read.c:12 among #3f0c9a17be52d468"},
 		{"png data-race c.c get < a / c.c put < a", "png data-race c.c get < b / c.c put < c"},
 		{"png data-race c.c get < a / c.c evict < a"},
+		{"png double-free a.c drop, freed in b.c free_row < load", "png double-free a.c drop < main, freed in b.c reset"},
+		{"png SEGV a.cc get < main", "png SEGV a.cc Reader::get < main"},
+		{"png SEGV b.cc Reader::get < main", "png SEGV b.cc get < main"},
+		{"png ABRT Bad #3f0c9a17be52d468 j.cc run < main", "png ABRT Bad #0000000000000001 j.cc run < main"},
 	}
 	w := newWorld(t, 1, 2)
 	s := w.open(disktest.New())

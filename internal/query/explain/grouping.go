@@ -22,7 +22,7 @@ type Grouping struct {
 	Links []Link
 	// TooLarge says that the group has more than counting.MostJoined subjects. Links then has only the subject's own.
 	TooLarge bool
-	// Alike is the findings with its verdict, outside the group, whose subjects differ only in a line or a caller.
+	// Alike is the findings with its verdict, outside the group, whose subjects differ only in a line, a scope or a caller.
 	Alike []query.Finding
 
 	quoted int // bytes
@@ -157,26 +157,36 @@ func joinersOf(v *query.View, link *query.Finding) (by []Joiner, size int, err e
 }
 
 // lineOrCaller finds those parts of a subject as the importers write them: "sum.c:20 add < main", "read.c:16:3-16:10".
-// Callers end at the " / " that parts the sides of a race.
-var lineOrCaller = pattern.Lazy(`:\d[\d:-]*(?: among #[0-9a-f]+)?( |$)| < .*?( / |$)`)
+// Callers end at the " / " that parts the sides of a race. Who freed or allocated the memory goes with them, as does an exception's hash.
+var lineOrCaller = pattern.Lazy(`:\d[\d:-]*(?: among #[0-9a-f]+)?( |$)| < .*?( / |$)|, (?:freed|allocated) in .*| #[0-9a-f]{16}( )`)
+
+// scopes finds those of a crash's top function, which one compiler prints and another does not.
+var scopes = pattern.Lazy(`\S+::(\S+ < )`)
 
 func withoutLinesAndCallers(subject string) string {
-	return lineOrCaller().ReplaceAllString(subject, "$1$2")
+	return lineOrCaller().ReplaceAllString(scopes().ReplaceAllString(subject, "$1"), "$1$2$3")
 }
 
-func (e *Explanation) findAlike(v *query.View, joined []string, limit int) error {
+func (e *Explanation) findAlike(v *query.View, joined []string, limit int) (err error) {
 	const mostRead, mostListed = 1024, 10
 	own := &e.Finding
 	first := lineOrCaller().FindStringIndex(own.Subject)
 	if first == nil || own.Verdict == "" {
 		return nil
 	}
+	stems := []string{own.Subject[:first[0]]}
+	if strings.HasPrefix(own.Subject[first[0]:], " < ") { // in a file with many crashes, this alone might not reach the function
+		stems = append(stems, stems[0][:strings.LastIndexByte(stems[0], ' ')+1])
+	}
 	var subjects []string
-	stem := strings.TrimSuffix(tally.Filed(own.Subject[:first[0]+1]+"x"), "x") // the letter keeps a last space
-	err := v.Index.EachWithPrefix(stem, "", func(entry tally.SubjectEntry) bool {
-		subjects = append(subjects, entry.Filed())
-		return len(subjects) < mostRead
-	})
+	for i, stem := range stems {
+		stem = strings.TrimSuffix(tally.Filed(stem+"x"), "x") // the letter keeps a last space
+		err = cmp.Or(err, v.Index.EachWithPrefix(stem, "", func(entry tally.SubjectEntry) bool {
+			subjects = append(subjects, entry.Filed())
+			return len(subjects) < (i+1)*mostRead
+		}))
+	}
+	slices.Sort(subjects)
 	shape, alike := withoutLinesAndCallers(own.Subject), strongest{limit: min(limit, mostListed)}
 	for _, subject := range slices.Compact(subjects) {
 		if err != nil || slices.Contains(joined, subject) || withoutLinesAndCallers(subject) != shape {

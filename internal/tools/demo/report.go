@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/tools/importer"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 func (s *story) importReport(ctx context.Context) error {
 	s.say("\n4. A report that everyone imports")
 	for range importers {
-		source, err := importer.Open("scan.sarif", strings.NewReader(report), importer.Options{Project: "libwebp"})
+		source, err := importer.Open("scan.sarif", strings.NewReader(report), importer.Options{Project: "libwebp", Body: sarif.Message})
 		if err != nil {
 			return err
 		}

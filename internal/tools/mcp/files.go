@@ -80,6 +80,20 @@ func (w workspace) filesBelow(dir string) func(name string) bool {
 	return importer.FilesBelow(filepath.Join(root.Name(), name), isHidden)
 }
 
+// projectOptions reads the project's file in a root, which is by default the workspace. One that the tools may not read has none.
+func (w workspace) projectOptions(dir string) (*importer.Options, error) {
+	root, name, err := w.open(dir)
+	if err != nil {
+		return nil, nil
+	}
+	defer func() { _ = root.Close() }()
+	shared, err := importer.ReadProjectFile(name, w.file)
+	if shared != nil {
+		shared.Roots, shared.HasFile = []string{filepath.Join(root.Name(), name)}, w.filesBelow(name)
+	}
+	return shared, err
+}
+
 // file opens a regular file. A pipe might never end.
 func (w workspace) file(path string) (*os.File, error) {
 	root, name, err := w.open(path)

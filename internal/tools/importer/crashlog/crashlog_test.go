@@ -22,7 +22,7 @@ func saved(t *testing.T, name string) string {
 
 func mustRead(t *testing.T, text string) (log *Log, names []string) {
 	t.Helper()
-	log, err := Read(strings.NewReader(text), Options{})
+	log, err := Read(strings.NewReader(text), Options{HasFile: func(name string) bool { return slices.Contains([]string{"a.c", "b.c", "ub.c", "crash.cc"}, name) }})
 	if err != nil {
 		t.Fatalf("%.200q: %v", text, err)
 	}

@@ -67,18 +67,3 @@ func TestARangeBodyIsNotNamedByItsInliner(t *testing.T) {
 		}
 	}
 }
-
-func TestAGoCrashHasTheNameThatStoredFindingsMayHave(t *testing.T) {
-	for log, want := range map[string]string{
-		running + goFrames("main.row /w/row.go", goMain):                                                        "",
-		running + goFrames("main.row /w/row.go", "encoding/json.array /go/src/encoding/json/decode.go", goMain): "panic row.go main.row < encoding/json.array < main.main",
-		recovered("main.row") + running + goFrames("main.wait /w/pool.go", goMain):                              "panic pool.go main.wait < main.main",
-		running + goFrames("main.main.Iter-range3 /w/tlv.go", goMain):                                           "panic tlv.go main.main.Iter-range3 < main.main",
-		running + goFrames("main.main.Iter-range3.func2 /w/tlv.go", goMain):                                     "panic tlv.go Iter-range3.func1 < main.main",
-	} {
-		read, _ := mustRead(t, anyPanic+log)
-		if fault := read.Faults[0]; fault.FormerNames[fault.Runs[0]] != want {
-			t.Errorf("%s was %q, not %q", fault.Name, fault.FormerNames[fault.Runs[0]], want)
-		}
-	}
-}

@@ -214,6 +214,7 @@ var (
 		"allocator-is-out-of-memory-trying-to-allocate-bytes": "out-of-memory",
 		"invalid-memory-address-or-nil-pointer-dereference":   "nil-dereference",
 		"all-goroutines-are-asleep---deadlock!":               deadlocked,
+		"send":                                                "send-on-closed-channel",
 		"test-timed-out":                                      timedOut,
 		"value-method":                                        "nil-dereference", // "value method T.f called using nil *T pointer"
 		"concurrent-map-read-and-map-write":                   "concurrent-map-access",

@@ -21,7 +21,7 @@ func TestASharedLibrarysSymbolsAreNotThePrograms(t *testing.T) {
 	wantName(t, crash(7, "SEGV", slices.Concat([]string{"(/lib/libxml2.so.2+0x1)"}, deep, loadFrames)...), "SEGV libxml2 < a < b < load < main")
 	wantName(t, crash(7, "ABRT", slices.Concat(inXML("die", "log_fatal", "check_failed"), deep, loadFrames)...), "ABRT die < log_fatal < check_failed < a < b < c < load < main")
 	wantName(t, crash(7, "ABRT", slices.Concat([]string{"in die /w/u.c:1"}, deep, loadFrames)...), "ABRT u.c die < a < b < c < load < main")
-	wantName(t, crash(7, "SEGV", inXML("a", "b", "c", "main")...), "SEGV a < b < c")
+	wantName(t, crash(7, "SEGV", inXML("a", "b", "c", "main")...), "SEGV a < b < c < main")
 }
 
 func TestALeakWhoseStackEndsInALibraryIsRefused(t *testing.T) {
@@ -78,8 +78,8 @@ func TestAProgramHasOneNameWhereverItLies(t *testing.T) {
 	}
 	for _, root := range []string{"/w/app", "/w/vendor/app"} {
 		at := "\n at " + root + "/src/x.rs:1:1"
-		for _, entry := range []string{"app::main" + at, "fuzz::run\n at " + root + "/fuzz/targets/f.rs:1:1"} {
-			wantName(t, backtrace(false, "app::a"+at, "app::b"+at, "app::c"+at, entry), "panic x.rs app::a < app::b < app::c")
+		for caller, source := range map[string]string{"app::main": at, "fuzz::run": "\n at " + root + "/fuzz/targets/f.rs:1:1"} {
+			wantName(t, backtrace(false, "app::a"+at, "app::b"+at, "app::c"+at, caller+source), "panic x.rs app::a < app::b < app::c < "+caller)
 		}
 	}
 }
@@ -96,7 +96,7 @@ func TestAFetchedCrateNeverNamesAPanicAlone(t *testing.T) {
 		wantName(t, heading, "refused: "+errNoStack.Error())
 		wantName(t, backtrace(false, "db::a"+at, "db::b"+at, "db::c"+at, "m::main\n at ./m.rs:9:1"), "panic x.rs db::a < db::b < db::c < m::main")
 		wantName(t, heading+"stack backtrace:\n 0: db::a\n 1: db::b\n 2: db::c\n 3: db::d\n 4: m::load\n 5: m::main\n",
-			"panic src/x.rs:1 db::a < db::b < db::c < m::load < m::main")
+			"panic src/x.rs:1 db::a < db::b < db::c < db::d < m::load < m::main")
 	}
 }
 
@@ -113,7 +113,7 @@ func TestADependencysGoroutineHasOneNameVendoredOrNot(t *testing.T) {
 func TestAnInlinedCrateNamesTheSiteAndLeavesItsCallerThePrograms(t *testing.T) {
 	for _, folder := range []string{"/c/registry/src/lab-0123456789abcdef/db-rs-1.0.0-rc.1", "/c/git/checkouts/db-rs-0123456789abcdef/7dc2e8e", "/w/vendor/db-rs"} {
 		heading := "thread 'main' panicked at " + folder + "/src/x.rs:1:1:\nno\nstack backtrace:\n"
-		wantName(t, heading+" 0: png::a\n 1: png::b\n 2: png::c\n 3: m::main\n", "panic db-rs/src/x.rs:1 png::a < png::b < png::c")
+		wantName(t, heading+" 0: png::a\n 1: png::b\n 2: png::c\n 3: m::main\n", "panic db-rs/src/x.rs:1 png::a < png::b < png::c < m::main")
 		wantName(t, heading+" 0: db::a\n 1: db::b\n 2: db::c\n 3: m::main\n", "panic src/x.rs:1 db::a < db::b < db::c < m::main")
 	}
 }

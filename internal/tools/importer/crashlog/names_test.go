@@ -68,22 +68,20 @@ func TestOutputNeverTakesARustFramesSourceInSilence(t *testing.T) {
 func TestAFaultInALibraryIsNamedByItsCallersToo(t *testing.T) {
 	for library, folder := range map[string]string{"database/sql": "/go/src/database/sql/", "regexp": "regexp/", "a.example/db": "/go/pkg/mod/a.example/db@v1.2.0/"} {
 		f := func(name string) string { return library + "." + name + " " + folder + "x.go" }
-		wantName(t, goCrash(f("a"), f("b"), f("c"), f("d"), "main.users /w/m.go", "main.main /w/m.go"),
-			fmt.Sprintf("nil-dereference x.go %[1]s.a < %[1]s.b < %[1]s.c < main.users < main.main", library))
+		want := "nil-dereference x.go %[1]s.a < %[1]s.b < %[1]s.c < main.users < main.main"
+		if library == "a.example/db" { // which may as well be the program's, with three helpers on top
+			want = strings.Replace(want, "main.users", "%[1]s.d < main.users", 1)
+		}
+		wantName(t, goCrash(f("a"), f("b"), f("c"), f("d"), "main.users /w/m.go", "main.main /w/m.go"), fmt.Sprintf(want, library))
 	}
 	const crate = "\n at /h/.cargo/registry/src/index/db-1.0.0/src/x.rs:1:1"
 	wantName(t, backtrace(false, "db::a"+crate, "db::b"+crate, "db::c"+crate, "m::main\n at ./m.rs:9:1"), "panic x.rs db::a < db::b < db::c < m::main")
 }
 
 func TestAVendoredLibraryIsNamedAsAFetchedOne(t *testing.T) {
-	for folder, callers := range map[string]string{
-		"/w/vendor/a.example/db/": " < main.main",
-		"vendor/a.example/db/":    " < main.main",
-		"/home/vendor/db/":        "",
-		"/w/myvendor/a.example/":  "",
-	} {
+	for _, folder := range []string{"/w/vendor/a.example/db/", "vendor/a.example/db/", "/home/vendor/db/", "/w/myvendor/a.example/"} {
 		f := func(name string) string { return "a.example/db." + name + " " + folder + "x.go" }
-		wantName(t, goCrash(f("a"), f("b"), f("c"), "main.main /w/m.go"), "nil-dereference x.go a.example/db.a < a.example/db.b < a.example/db.c"+callers)
+		wantName(t, goCrash(f("a"), f("b"), f("c"), "main.main /w/m.go"), "nil-dereference x.go a.example/db.a < a.example/db.b < a.example/db.c < main.main")
 	}
 	for _, folder := range []string{"./vendor/db", "/w/vendor/db-1.0.0", "/cache/registry/src/index.crates.io-1949cf8c6b5b557f/db-1.0.0"} {
 		crate := "\n at " + folder + "/src/x.rs:1:1"

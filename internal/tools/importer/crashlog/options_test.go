@@ -25,20 +25,20 @@ func TestTheUserSaysWhoseCodeIs(t *testing.T) {
 		guess, want string
 	}{
 		{
-			"a module that is replaced by a folder", goCrash(dependency("a"), dependency("b"), dependency("c"), "main.main /w/m.go"), Options{Library: []string{"a.example/db"}},
-			"nil-dereference x.go a.example/db.a < a.example/db.b < a.example/db.c", "nil-dereference x.go a.example/db.a < a.example/db.b < a.example/db.c < main.main",
+			"a second module of the program's", goCrash(dependency("a"), "main.load /w/m.go", "main.run /w/m.go", "main.main /w/m.go"), Options{Own: []string{"a.example/db"}},
+			"nil-dereference x.go a.example/db.a < main.load < main.run < main.main", "nil-dereference x.go a.example/db.a < main.load < main.run",
 		},
 		{
 			"a shared library with debug data", crash(7, "SEGV", "in a /w/rows.c:1", "in b /w/rows.c:2", "in c /w/rows.c:3", "in font /w/app.c:3", "in main /w/app.c:4"), Options{Library: []string{"rows.c"}},
-			"SEGV rows.c a < b < c", "SEGV rows.c a < b < c < font < main",
+			"SEGV rows.c a < b < c < font", "SEGV rows.c a < b < c < font < main",
 		},
 		{
 			"a dependency with no debug data", strings.Replace(backtrace(false, "png::a", "png::b", "png::c", "viewer::main"), "m.rs", "/w/vendor/rows/src/lib.rs", 1), Options{Library: []string{"png"}},
-			"panic rows/src/lib.rs:3 png::a < png::b < png::c", "panic rows/src/lib.rs:3 png::a < png::b < png::c < viewer::main",
+			"panic rows/src/lib.rs:3 png::a < png::b < png::c < viewer::main", "panic rows/src/lib.rs:3 png::a < png::b < png::c < viewer::main",
 		},
 		{
-			"the program's shared library with no debug data", crash(7, "SEGV", "in a (/w/librows.so.1+0x1)", "in b (/w/librows.so.1+0x2)", "in c (/w/librows.so.1+0x3)", "in main (/w/app+0x4)"), Options{Own: []string{"librows.so"}},
-			"SEGV a < b < c < main", "SEGV a < b < c",
+			"the program's shared library with no debug data", crash(7, "SEGV", "in a (/w/librows.so.1+0x1)", "in b (/w/librows.so.1+0x2)", "in c /w/app.c:3", "in d /w/app.c:4", "in main /w/app.c:5"), Options{Own: []string{"librows.so"}},
+			"SEGV a < b < c < d < main", "SEGV a < b < c",
 		},
 		{
 			"a folder of the program's inside a library's", crash(7, "SEGV", "in a /w/ext/z.c:1", "in b /w/ext/mine/z.c:2", "in c /w/m.c:3", "in d /w/m.c:3", "in e /w/m.c:4"),
@@ -66,7 +66,7 @@ func TestTheUserSaysWhoseCodeIs(t *testing.T) {
 func TestTheProjectsFilesDecideABareName(t *testing.T) {
 	const check = ":3:30: runtime error: division by zero\n"
 	project := Options{HasFile: func(name string) bool { return name == "sum.c" || name == "h264idct8x8.c" }}
-	if got := readWith(t, "loadingsum.c"+check, Options{}); got.Name != "division-by-zero loadingsum.c:3" {
+	if got := readWith(t, "loadingsum.c"+check, Options{}); !errors.Is(got.Err, errBareName) {
 		t.Errorf("with no project at hand: %+v", got)
 	}
 	if got := readWith(t, "loadingsum.c"+check, project); !errors.Is(got.Err, errNoSuchFile) {

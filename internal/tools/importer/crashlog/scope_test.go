@@ -2,6 +2,7 @@ package crashlog
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -35,7 +36,7 @@ func TestAStaticHelperOfANestedClassIsAlikeForBothCompilers(t *testing.T) {
 	}
 }
 
-func TestWhatOnlyItsOwnFileCanCallIsAlikeForBothCompilersAtAnyLine(t *testing.T) {
+func TestWhatOnlyItsOwnFileCanCallDiffersOnlyInItsClassAtAnyLine(t *testing.T) {
 	const row = "(anonymous namespace)::Row::"
 	for _, c := range []struct{ gcc, clang, want string }{
 		{"peek", "png::peek(char*, int)", "peek"},
@@ -46,6 +47,9 @@ func TestWhatOnlyItsOwnFileCanCallIsAlikeForBothCompilersAtAnyLine(t *testing.T)
 		{"operator new []", row + "operator new[](unsigned long)", "operator new[]"},
 	} {
 		wantName(t, crash(7, "SEGV", "in "+c.gcc+" /w/a.cc:2", "in main /w/a.cc:9"), "SEGV a.cc "+c.want+" < main")
+		if strings.HasPrefix(c.clang, row) {
+			c.want = "Row::" + c.want
+		}
 		wantName(t, crash(7, "SEGV", "in "+c.clang+" /x/a.cc:5:7", "in main /x/a.cc:12:3"), "SEGV a.cc "+c.want+" < main")
 	}
 	// An allocator that the program has replaced is on the stack of every leak.

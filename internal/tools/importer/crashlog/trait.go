@@ -11,7 +11,10 @@ import (
 // <T as pic::Decode>::header. v0 calls both <pic::Png as pic::Decode>::header, just as it does Png's own impl.
 // Only the source's file can tell those apart.
 
-var typeParameter = pattern.Lazy(`^[A-Z]\w*$`)
+var (
+	typeParameter = pattern.Lazy(`^[A-Z]\w*$`)
+	typePath      = pattern.Lazy(`^\w+(::\w+)+$`)
+)
 
 // providedName returns a method's name as the trait's, if its code lies with the trait and not with the type. Otherwise it
 // returns "". Where both are in one file the type stays in the name, or the bugs of two types' impls would be one.
@@ -27,7 +30,7 @@ func providedName(signature, file string) string {
 		return ""
 	}
 	// A trait's own file often has an impl for each of u8, Vec and the like.
-	ownType := strings.Contains(owner, "::") && !rustLibrary().MatchString(owner)
+	ownType := typePath().MatchString(owner) && !rustLibrary().MatchString(owner)
 	withTrait := ownType && isFileOf(trait, file) && !isFileOf(owner, file)
 	if withTrait || typeParameter().MatchString(owner) {
 		return trait + method

@@ -21,7 +21,7 @@ func TestAddresses(t *testing.T) {
 			t.Errorf("%s: %v", address, err)
 			continue
 		}
-		results, _, err := report.Results(Options{Project: "p"})
+		results, _, err := report.Results(Options{Project: "p", Body: Message})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -12,7 +12,10 @@ const maxNesting = 64
 
 // A Rebase replaces the folder From with To at the start of locations. An empty
 // From stands for the root of relative locations.
-type Rebase struct{ From, To string }
+type Rebase struct {
+	From, To string
+	Optional bool // it need not match, since it is given for all of a project's reports
+}
 
 // rules are the user's roots, rebases and sites, and which of them have matched a location.
 type rules struct {
@@ -39,7 +42,8 @@ func newRules(options Options, inRun runSpeller) *rules {
 			r.nearby = append(r.nearby, folder{root, root})
 		}
 	}
-	for _, rebase := range options.Rebases {
+	for i, rebase := range options.Rebases {
+		r.rebased[i] = rebase.Optional
 		r.rebases = append(r.rebases, folder{normalPath(rebase.From), normalPath(rebase.To)})
 	}
 	return r

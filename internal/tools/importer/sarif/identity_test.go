@@ -84,7 +84,7 @@ func TestOneBugHasOneSubject(t *testing.T) {
 			of(hit("R", "/w/src/a.c^%SRCROOT%", line7)).root("/w/"),
 			of(hit("R", "file://localhost/my%20w/src/a.c", line7)).root("/my w"),
 			plain.root("./src"),
-			{results: []string{hit("R", "app/src/a.c", line7)}, options: Options{Project: "p", Rebases: []Rebase{{"app", ""}}}},
+			{results: []string{hit("R", "app/src/a.c", line7)}, options: Options{Project: "p", Rebases: []Rebase{{From: "app", To: ""}}}},
 			of(hit("R", `.\\src\\a.c`, line7)), of(hit("R", `src%5Ca.c`, line7)),
 			of(hit("R", "file:///D:/b/app/src/a.c", line7)).root(`D:\b\app`),
 			of(hit("R", "file:///d%3A/B/app/src/a.c", line7)).root(`D:/b/app`),
@@ -92,7 +92,7 @@ func TestOneBugHasOneSubject(t *testing.T) {
 			of(hit("R", "file://box/share/src/a.c", line7)).root(`\\BOX\share`),
 			of(hit("R", "src/a.c", line7, `"fingerprints": {"matchBasedId/v1": "requires login", "at": "/w/src/a.c:7"}`)),
 			of(hit("R", "src/a.c", line7, `"partialFingerprints": {"commitSha": "f00d", "author": "ann"}`)),
-			{results: []string{hit("R", "file:///D:/b/src/a.c", line7)}, options: Options{Project: "p", Rebases: []Rebase{{`D:\b`, ""}}}},
+			{results: []string{hit("R", "file:///D:/b/src/a.c", line7)}, options: Options{Project: "p", Rebases: []Rebase{{From: `D:\b`, To: ""}}}},
 		},
 		"p gcc R src/a.c:7":                        {plain.by("GNU C17"), plain.by("GNU C2X"), plain.by("GNU C++20"), plain.by("gcc")},
 		"p semgrep R src/a.c:7":                    {plain.by("Semgrep OSS"), plain.by("semgrep")},
@@ -112,7 +112,7 @@ func TestOneBugHasOneSubject(t *testing.T) {
 		"git.example/o/app probe R src/a.c:7": {
 			plain.with(repository("https://git.example/o/app")).noProject(),
 			{results: plain.results, options: Options{Project: "git.example/o/app"}},
-			{results: []string{hit("R", "/w/src/a.c", line7)}, options: Options{Project: "git.example/o/app", Rebases: []Rebase{{"/w", "https://git.example/o/app"}}}},
+			{results: []string{hit("R", "/w/src/a.c", line7)}, options: Options{Project: "git.example/o/app", Rebases: []Rebase{{From: "/w", To: "https://git.example/o/app"}}}},
 			of(hit("R", "file:///w/src/a.c", line7)).noProject().with(`"versionControlProvenance": [{"repositoryUri": "https://git.example/o/app", "mappedTo": {"uri": "file:///w/"}}]`),
 		},
 	} {

@@ -17,17 +17,29 @@ type Options struct {
 	Roots      []string // the project's root, in each form in which the report may have it
 	Rebases    []Rebase
 	Sites      []string // the hosts whose paths are published, spelt by SiteName
-	NoMessages bool     // a result's body is its rule's id
-	Suppressed bool     // take suppressed results too
+	Body       Body
+	Suppressed bool // take suppressed results too
 
 	unmasked bool // leave logical names as stored findings may have them
 }
+
+// Body says what is published as a result's.
+type Body int
+
+const (
+	// Description is its rule's, or else the rule's id. It is the default, since a message may quote a secret that reads as any word.
+	Description Body = iota
+	// Message is the result's own.
+	Message
+	// RuleID is its rule's id alone.
+	RuleID
+)
 
 // A Result is one result of a report. With Skip or Err set, only Where counts.
 type Result struct {
 	Where   string // such as runs[0].results[3]
 	Subject string // the project, tool, rule and place
-	Body    string // the message, with secrets masked
+	Body    string // with secrets masked
 	Run     string
 	Places  []Place
 	Skip    Skip
@@ -39,6 +51,7 @@ type Result struct {
 	FormerRun string
 
 	suppressed bool // and readable, whether or not it is taken
+	rule       resolvedRule
 }
 
 // A Place is a location of a result that lies in a file.
@@ -94,7 +107,7 @@ func (r *Report) results(options Options, inRun runSpeller) (results []Result, w
 		run := &r.runs[i]
 		reader := runReader{
 			run: run, files: newFiles(run, options.Project, rules), options: options, room: &left,
-			tool: toolName(run.Tool.Driver.Name), secretRules: map[resolvedRule]bool{},
+			tool: toolName(run.Tool.Driver.Name), secretRules: map[resolvedRule]bool{}, quoting: map[*rule]bool{},
 		}
 		present, err := reader.results(fmt.Sprintf("runs[%d]", i), results[done:][:len(run.Results)], ids[done:])
 		if err != nil {
@@ -162,8 +175,10 @@ type runReader struct {
 	options     Options
 	tool        string
 	secretRules map[resolvedRule]bool
-	namer       runNamer
-	room        *room
+	// quoting has the rules whose description is some result's message, as Cppcheck and gosec write them.
+	quoting map[*rule]bool
+	namer   runNamer
+	room    *room
 }
 
 // results fills in results but for their subjects, and ids. It returns the ids that take part in ties.
@@ -200,6 +215,9 @@ func (r *runReader) results(where string, results []Result, ids []identity) (pre
 	name := r.namer.name(r.run, r.tool)
 	for i := range results {
 		results[i].Run = name
+		if rule := results[i].rule; r.quoting[rule.descriptor] {
+			results[i].Body = rule.id
+		}
 	}
 	return present, nil
 }
@@ -242,13 +260,22 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 	if res.BaselineState != "absent" { // which an earlier run found
 		r.namer.add(rule.id, message, reportedRequest, spots, target)
 	}
+	if r.options.Body == Description {
+		if own := strings.TrimSpace(res.Message.Text); own != "" && strings.Contains(rule.description(), own) {
+			r.quoting[rule.descriptor] = true
+		}
+		out.rule, message = rule, cmp.Or(rule.description(), rule.id)
+		if !r.room.take(len(message)) {
+			return first, errRepeating
+		}
+	}
 	out.Body = r.body(message, res, rule, first.path, aboutSecret)
 	return first, err
 }
 
-// body is what is published of a result's message.
+// body is what is published of a result's message, or of its rule's description.
 func (r *runReader) body(message string, res *result, rule resolvedRule, path string, aboutSecret bool) string {
-	if r.options.NoMessages {
+	if r.options.Body == RuleID || message == rule.id {
 		return rule.id
 	}
 	text := redaction{text: message, public: []string{rule.id, sites(r.options.Sites).withoutDrawnLabels(path)}}

@@ -20,7 +20,7 @@ func firstFault(replacements ...string) error {
 	if err != nil {
 		return err
 	}
-	results, _, err := report.Results(Options{Project: "p"})
+	results, _, err := report.Results(Options{Project: "p", Body: Message})
 	if err != nil {
 		return err
 	}

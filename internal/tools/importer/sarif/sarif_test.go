@@ -1,6 +1,7 @@
 package sarif
 
 import (
+	"cmp"
 	"reflect"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ func read(t *testing.T, run string, options Options) ([]Result, error) {
 	if err != nil {
 		t.Fatalf("%s: %v", run, err)
 	}
+	options.Body = cmp.Or(options.Body, Message)
 	results, _, err := report.Results(options)
 	return results, err
 }
@@ -96,7 +98,7 @@ func TestLocations(t *testing.T) {
 }
 
 func TestRebase(t *testing.T) {
-	rebases := []Rebase{{"/home", "wrong"}, {"/home/ann/zlib", "zlib"}, {"", "project/"}, {"file:///home/ann/png/", ""}}
+	rebases := []Rebase{{From: "/home", To: "wrong"}, {From: "/home/ann/zlib", To: "zlib"}, {From: "", To: "project/"}, {From: "file:///home/ann/png/", To: ""}}
 	in := func(base string) string {
 		return `{` + at(`"artifactLocation": {"uri": "a.c", "uriBaseId": "`+base+`"}`) + `}`
 	}
@@ -105,7 +107,7 @@ func TestRebase(t *testing.T) {
 	if want := []string{"p lint zlib/a.c", "p lint project/src/a.c", "p lint a.c"}; err != nil || !reflect.DeepEqual(subjects(results), want) {
 		t.Errorf("got %q, %v; want %q", subjects(results), err, want)
 	}
-	typo := Options{Project: "p", Rebases: append(rebases, Rebase{"/home/anne", "x"})}
+	typo := Options{Project: "p", Rebases: append(rebases, Rebase{From: "/home/anne", To: "x"})}
 	if _, err := read(t, run, typo); err == nil || !strings.Contains(err.Error(), "--rebase /home/anne=x matches no") {
 		t.Errorf("a rule that matches nothing: %v", err)
 	}

@@ -1,6 +1,7 @@
 package sarif
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -18,7 +19,7 @@ func onlyResult(t *testing.T, text []byte, options Options) Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	options.Project = "p"
+	options.Project, options.Body = "p", cmp.Or(options.Body, Message)
 	results, _, err := report.Results(options)
 	if err != nil || results[0].Err != nil {
 		t.Fatal(err, results)
@@ -49,7 +50,7 @@ func TestASecretThatNothingNamesIsMasked(t *testing.T) {
 
 func TestALogicalNameBringsNoSecretIntoASubject(t *testing.T) {
 	for _, rule := range []string{"hardcoded-password", "R"} {
-		for _, options := range []Options{{}, {NoMessages: true}} {
+		for _, options := range []Options{{}, {Body: RuleID}} {
 			for _, name := range []string{"ENV DB_PASSWORD=plum", "password: plum", `login(password, "plum")`, "ENV DB_PASSWORD plum", "DB_PASSWORD:plum", "RUN mysql -pplum", "setKey(plum7Lm2Vx)"} {
 				if got := resultWith(t, rule, "m", name, options).Subject; strings.Contains(got, "plum") {
 					t.Errorf("the subject is %q", got)

@@ -138,7 +138,7 @@ func TestProseAndCodeStay(t *testing.T) {
 func TestNoMessagesLeavesTheRuleAndTheRun(t *testing.T) {
 	s := of(strings.Replace(hit("R", "a.c", line7), `"m"`, `"Log in as quince."`, 1))
 	plain, _ := read(t, s.text(), project)
-	got, err := read(t, s.text(), Options{Project: "p", NoMessages: true})
+	got, err := read(t, s.text(), Options{Project: "p", Body: RuleID})
 	if err != nil || got[0].Body != "R" || got[0].Subject != plain[0].Subject || got[0].Run != plain[0].Run {
 		t.Errorf("got %+v, %v", got, err)
 	}
