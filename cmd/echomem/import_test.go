@@ -27,7 +27,7 @@ func TestImportGoesOnPastABadFileAndNamesEachClaim(t *testing.T) {
 	defer node.Close()
 	t.Chdir(t.TempDir())
 	for name, text := range map[string]string{
-		"a.log":   "built\na.c:1:2: runtime error: division by zero\n",
+		"a.log":   "built\nsrc/a.c:1:2: runtime error: division by zero\n",
 		"b.log":   "all tests passed\n",
 		"c.sarif": `{"version": "2.1.0", "runs": [{"tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "R", "message": {"text": "m"}}]}]}`,
 	} {

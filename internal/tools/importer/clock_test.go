@@ -34,7 +34,7 @@ func TestAnImportDatesEveryFileByItsOwnStart(t *testing.T) {
 	defer node.Close()
 	const (
 		report = `{"version":"2.1.0","runs":[{"tool":{"driver":{"name":"T"}},"results":[{"ruleId":"A","message":{"text":"m"}},{"ruleId":"B","message":{"text":"m"}}]}]}`
-		log    = "sum.c:3:30: runtime error: division by zero\n"
+		log    = "src/sum.c:3:30: runtime error: division by zero\n"
 		line   = `{"kind":"observe","subject":"s","verdict":"v","run":"r"}` + "\n"
 	)
 	im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
@@ -83,7 +83,7 @@ func TestAPipeAndAVeryLongImportAreDatedAsTheyGo(t *testing.T) {
 }
 
 func TestALogFromAPipeIsDatedAsItIsRead(t *testing.T) {
-	source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
+	source, err := Open("-", strings.NewReader("src/sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -120,7 +120,7 @@ func TestAPipedReportThatIsThereAtOnceIsDatedAsAFile(t *testing.T) {
 			node := &datingNode{resolved: time.Now().Add(c.resolved)}
 			im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
 			for range 2 {
-				source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
+				source, err := Open("-", strings.NewReader("src/sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
 				if err == nil {
 					err = im.Publish(t.Context(), client.New("http://node.invalid", "token", client.HTTPClient(&http.Client{Transport: node})), source)
 				}

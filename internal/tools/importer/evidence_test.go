@@ -11,7 +11,7 @@ import (
 
 func TestAMissingAttachmentDoesNotCostAPipedLog(t *testing.T) {
 	missing := func() ([]client.Evidence, error) { return nil, fs.ErrNotExist }
-	source, err := Open("-", strings.NewReader("a.c:3:30: runtime error: division by zero\n"), Options{Project: "p", Evidence: missing})
+	source, err := Open("-", strings.NewReader("src/a.c:3:30: runtime error: division by zero\n"), Options{Project: "p", Evidence: missing})
 	if err != nil {
 		t.Fatal(err)
 	}

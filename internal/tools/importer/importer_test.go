@@ -87,7 +87,7 @@ func TestOtherFilesAreRefusedWhole(t *testing.T) {
 }
 
 func TestAFileIsNotReadAsAnotherKind(t *testing.T) {
-	const quoting = `{"kind":"observe","subject":"s","body":"a.c:1:2: runtime error: division by zero"}`
+	const quoting = `{"kind":"observe","subject":"s","body":"src/a.c:1:2: runtime error: division by zero"}`
 	if got, _, err := list(quoting); err != nil || len(got) != 1 || got[0] != quoting {
 		t.Errorf("a request that quotes a sanitizer: got %q, %v", got, err)
 	}
@@ -96,7 +96,7 @@ func TestAFileIsNotReadAsAnotherKind(t *testing.T) {
 			t.Errorf("JSON Lines with %+v: %v", options, err)
 		}
 	}
-	late := strings.Repeat(`{"step":1}`+"\n\x00\xff\n", 20_000) + "a.c:1:2: runtime error: division by zero\n"
+	late := strings.Repeat(`{"step":1}`+"\n\x00\xff\n", 20_000) + "src/a.c:1:2: runtime error: division by zero\n"
 	if source, err := Open("-", strings.NewReader(late), Options{Project: "p"}); err != nil || source.Format != Sanitizer || source.Total != 1 {
 		t.Errorf("a report after much output: got %+v, %v", source, err)
 	}

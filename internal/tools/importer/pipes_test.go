@@ -68,7 +68,7 @@ func (n *listingNode) take(t *testing.T, agent, project string, file io.Reader) 
 func TestWhatIsPipedIsDatedWhenItCame(t *testing.T) {
 	const (
 		line = `{"kind":"observe","subject":"s","verdict":"v"}` + "\n"
-		a, b = "a.c:3:30: runtime error: division by zero\n", "b.c:3:30: runtime error: division by zero\n"
+		a, b = "src/a.c:3:30: runtime error: division by zero\n", "src/b.c:3:30: runtime error: division by zero\n"
 	)
 	for _, c := range []struct {
 		project string
@@ -109,7 +109,7 @@ func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
 		node := &listingNode{claims: []client.Claim{{Kind: client.Resolve, Agent: "bo", At: start.Add(time.Minute)}}}
 		out, in := io.Pipe()
 		go func() {
-			_, _ = io.WriteString(in, "a.c:3:30: runtime error: division by zero\n")
+			_, _ = io.WriteString(in, "src/a.c:3:30: runtime error: division by zero\n")
 			time.Sleep(3 * time.Hour)
 			_ = in.Close()
 		}()

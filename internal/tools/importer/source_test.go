@@ -23,7 +23,7 @@ func TestOneBadLineSpoilsNoOther(t *testing.T) {
 
 func TestALogMayStartWithJSON(t *testing.T) {
 	for _, first := range []string{`{"version":"1.4.2","msg":"starting"}`, `{"version":"1.4.2"}`, `{"runs":3}`, "{\n\"$schema\": \"config\",\n\"jobs\": 2\n}", `{"version":1,"msg":"cut`} {
-		source, err := Open("-", strings.NewReader(first+"\na.c:1:2: runtime error: division by zero\n"), Options{Project: "p"})
+		source, err := Open("-", strings.NewReader(first+"\nsrc/a.c:1:2: runtime error: division by zero\n"), Options{Project: "p"})
 		if err != nil || source.Format != Sanitizer {
 			t.Errorf("%s: got %+v, %v", first, source, err)
 		}
