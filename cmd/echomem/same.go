@@ -111,5 +111,5 @@ func (s *session) printGrouping(e client.Explanation) {
 			terminal.Quote(s.out, "    ", terminal.Cut(by.Body, quoteLength))
 		}
 	}
-	s.printOthers("Not joined, but differing only in a line, a scope or a caller. If one is the same bug, say so with `echomem same`:", e.Alike)
+	s.printOthers("Not joined, but differing only in a line or a caller. If one is the same bug, say so with `echomem same`:", e.Alike)
 }

@@ -18,7 +18,7 @@ import (
 const (
 	request = `{"kind":"observe","subject":"café","verdict":"v"}`
 	report  = `{"version": "2.1.0",
-"runs": [{"properties": {"imageName": "app"}, "automationDetails": {"guid": "G"}, "tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "R", "message": {"text": "café"}}, {"kind": "pass"}]}]}`
+"runs": [{"properties": {"imageName": "app"}, "automationDetails": {"guid": "G"}, "tool": {"driver": {"name": "T", "rules": [{"id": "R", "name": "café"}]}}, "results": [{"ruleId": "R", "message": {"text": "m"}}, {"kind": "pass"}]}]}`
 )
 
 func list(text string) (requests []string, summary Summary, err error) {
