@@ -174,7 +174,7 @@ func TestAPanicThatPassesOnAnotherIsNoBug(t *testing.T) {
 		unwrap + "RecvError":                         true,
 	} {
 		again := strings.Replace(backtrace(false, "m::main\n at ./m.rs:9:1"), "boom", message, 1)
-		if log, got := mustRead(t, first+again); !slices.Equal(got, []string{"panic header.rs m::header"}) || len(log.Warnings) != 1 {
+		if log, got := mustRead(t, first+again); !slices.Equal(got, []string{"panic header.rs m::header"}) || len(log.Warnings) > 0 != alone {
 			t.Errorf("%s: got %q and warned %q", message, got, log.Warnings)
 		}
 		if fault := readWith(t, again, Options{}); (fault.Err == nil) != alone {
