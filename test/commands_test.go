@@ -120,7 +120,7 @@ func TestImportCommand(t *testing.T) {
 		l.MustRun(a.Client, "import", report, "--project", "p")
 	}
 	c := agents[0].claim(agents[0].claimIDs("agent", agents[1].name)[0])
-	same(t, "a result", []any{c.Kind, c.Verdict, c.Body, agents[0].finding(c.Finding).Count}, []any{httpapi.Observe, "reported", "buf overflows", 1})
+	same(t, "a result", []any{c.Kind, c.Verdict, c.Body, agents[0].finding(c.Finding).Count}, []any{httpapi.Observe, "reported", "R17", 1})
 	l.MustRun(agents[1].Client, "import", report, "--project", "p", "--run", "its own")
 	same(t, "the count with a second run", agents[0].finding(c.Finding).Count, 2)
 	for _, part := range []string{"scanner", "R17", "src/parse.c"} {
