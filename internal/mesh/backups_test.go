@@ -82,7 +82,7 @@ func TestANodeAnswersOnlyBeforeARestoreOrWithAllOfIt(t *testing.T) {
 	l.eventually("released", func() bool { return !wantNoPart(l.nodes...) })
 }
 
-func TestEveryNodeSavesItsHeadFromWhenARunOfABackupBegan(t *testing.T) {
+func TestEveryNodeSavesEachFoldersLastRunAndItsLastSavedOne(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 3)
 	l.start(l.nodes...)
@@ -92,17 +92,15 @@ func TestEveryNodeSavesItsHeadFromWhenARunOfABackupBegan(t *testing.T) {
 			l.eventually("saved", func() bool { return slices.Equal(n.store.Manifest().Record().BackupRuns, want) })
 		}
 	}
-	home.publish(100, 10)
-	first, killed := manifest.BackupRun{Folder: 1, At: 5, Head: 100}, manifest.BackupRun{Folder: 1, At: 6, Head: 150}
+	first, killed := manifest.BackupRun{Folder: 1, At: 5, SealedAt: 3}, manifest.BackupRun{Folder: 1, At: 6, SealedAt: 4}
 	home.mesh.ServeBackup(t.Context(), first)
 	wantSaved(first)
-	home.publish(50, 10)
 	first.Saved = true
 	home.mesh.ServeBackup(t.Context(), first)
 	wantSaved(first)
 	home.mesh.ServeBackup(t.Context(), killed)
 	wantSaved(killed, first)
-	last := manifest.BackupRun{Folder: 1, At: 7, Head: 150, Saved: true}
+	last := manifest.BackupRun{Folder: 1, At: 7, SealedAt: 4, Saved: true}
 	home.mesh.ServeBackup(t.Context(), last)
 	wantSaved(last)
 }
@@ -123,23 +121,6 @@ func TestTheEndOfARestoreOutlastsAReleaseThatKeepsNoHolds(t *testing.T) {
 	l.eventually("released", func() bool { return !away.mesh.Status().Held && !home.mesh.Status().Held })
 }
 
-func TestALogThatHasFallenShortOfARunTakesNoneOfItsRefillForUnsaved(t *testing.T) {
-	t.Parallel()
-	l := newLab(t, 2)
-	l.start(l.nodes...)
-	home, short := l.nodes[0], l.nodes[1]
-	run := manifest.BackupRun{Folder: 1, At: 5, Head: 100, Saved: true}
-	l.must(short.store.Remember(func(r *manifest.Record) { r.BackupRuns = []manifest.BackupRun{run} }))
-	short.stop()
-	home.add(150, 10)
-	ended, end := context.WithCancel(t.Context())
-	end()
-	home.mesh.ServeBackup(ended, run)
-	short.restart(false)
-	run.Head = 150
-	l.eventually("heard again", func() bool { return slices.Contains(short.store.Manifest().Record().BackupRuns, run) })
-}
-
 func TestARunReplacesOneThatAFastClockHadDated(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 2)
@@ -151,16 +132,4 @@ func TestARunReplacesOneThatAFastClockHadDated(t *testing.T) {
 	peer.restart(false)
 	home.mesh.ServeBackup(t.Context(), run)
 	l.eventually("replaced", func() bool { return slices.Equal(peer.store.Manifest().Record().BackupRuns, []manifest.BackupRun{run}) })
-}
-
-func TestARunThatIsNotSavedEndsNoWait(t *testing.T) {
-	t.Parallel()
-	l := newLab(t, 1)
-	l.start(l.nodes...)
-	home := l.nodes[0]
-	for at := range uint64(3) {
-		home.mesh.ServeBackup(t.Context(), manifest.BackupRun{Folder: 1, At: 5 + at})
-	}
-	want := []manifest.BackupRun{{Folder: 1, At: 7}, {Folder: 1, At: 5}}
-	l.eventually("saved", func() bool { return slices.Equal(home.store.Manifest().Record().BackupRuns, want) })
 }

@@ -1,7 +1,6 @@
-// Package backupruns tells each node which of its claims a folder of backups has yet to get, so that those do not expire first.
+// Package backupruns tells each node which folders of backups there are, and how far each has come, so that a drop can wait for them.
 //
-// A run tells its node when it has fixed its claims, and again once its snapshot is safe. A node takes word of a run from a peer only
-// once it holds all that the peer did, and notes its own head. So it then has every claim of the run, and the run has none that it accepts later.
+// A run tells its node when it has fixed its claims, and again once its snapshot is safe.
 package backupruns
 
 import (
@@ -22,7 +21,6 @@ type Config = links.Saved[manifest.BackupRun]
 
 // Table is the runs that one node knows of.
 type Table struct {
-	links    *links.Table
 	now      func() time.Time
 	announce func()
 	saver    *links.Saver[manifest.BackupRun]
@@ -35,9 +33,7 @@ type Table struct {
 
 // New returns a Table that calls announce when its heartbeats would say something new.
 func New(t *links.Table, kept Config, now func() time.Time, announce func()) *Table {
-	// A log that has fallen short of a run hears of it again, or all that it fetches back would pass for unsaved.
-	known := slices.DeleteFunc(slices.Clone(kept.Held), func(run manifest.BackupRun) bool { return run.Head > t.Store.Head() })
-	return &Table{links: t, now: now, announce: announce, saver: links.NewSaver(t, kept), known: known}
+	return &Table{now: now, announce: announce, saver: links.NewSaver(t, kept), known: kept.Held}
 }
 
 // Known returns them all.
@@ -53,11 +49,10 @@ func (t *Table) Serve(run manifest.BackupRun) {
 // Kept reports whether this node's disk has the last such run, and whether a peer has it.
 func (t *Table) Kept() (saved, shared bool) { return covers(t.saver.Held, t.served), t.shared }
 
-// Synced takes those that a peer has told, once this node holds all that the peer then did.
-func (t *Table) Synced(told []manifest.BackupRun) {
+// Hear takes those that a peer has told.
+func (t *Table) Hear(told []manifest.BackupRun) {
 	for _, run := range slices.Backward(told[:min(len(told), most)]) {
 		if !t.isAhead(run) {
-			run.Head = t.links.Store.Head()
 			t.take(run)
 		}
 	}
@@ -70,20 +65,11 @@ func (t *Table) take(run manifest.BackupRun) {
 	if slices.ContainsFunc(t.known, func(other manifest.BackupRun) bool { return other.Covers(run) && !t.isAhead(other) }) {
 		return
 	}
-	var oldest manifest.BackupRun
-	for _, begun := range t.known {
-		if begun.Folder == run.Folder {
-			oldest = begun
-		}
-		if begun.Folder == run.Folder && begun.At == run.At {
-			run.Head = begun.Head
-		}
-	}
 	replaces := func(other manifest.BackupRun) bool {
 		if t.isAhead(other) { // by clocks that have since been put right
 			other.At = 0
 		}
-		return run.Covers(other) && (run.Saved || other != oldest) // only a saved run ends any of a folder's wait
+		return run.Covers(other)
 	}
 	known := append(slices.DeleteFunc(slices.Clone(t.known), replaces), run)
 	slices.SortStableFunc(known, func(a, b manifest.BackupRun) int { return cmp.Compare(b.At, a.At) })

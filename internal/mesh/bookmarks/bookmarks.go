@@ -54,14 +54,6 @@ func New(t *links.Table, c Config, now func() time.Time, announce func()) *Table
 // Held returns all that this node has.
 func (t *Table) Held() []manifest.Bookmark { return t.held }
 
-// Latest returns the date of the newest, or 0.
-func (t *Table) Latest() uint64 {
-	if len(t.held) == 0 {
-		return 0
-	}
-	return t.held[0].At
-}
-
 // Tell returns those for a heartbeat.
 func (t *Table) Tell(l *links.Link) []manifest.Bookmark {
 	if len(t.held) <= mostTold {

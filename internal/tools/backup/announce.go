@@ -12,7 +12,7 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-// name returns that by which a lab knows the folder, and keeps backdated claims for it. A rename keeps it, and a copy has its own.
+// name returns that by which a lab knows the folder, and has its drops wait for it. A rename keeps it, and a copy has its own.
 func (f *Folder) name(lab string) (string, error) {
 	mark, err := os.Stat(f.path(labPrefix + lab))
 	if err != nil {
