@@ -39,3 +39,7 @@ But a heartbeat must be bounded, and an import's dates are scattered. Three node
 | The nearest are joined | 0 | 42 |
 
 The first does not fix it. The second lets a few scattered claims hold up nearly all expiry until the next run, which with daily runs is a day's claims on every disk. Both add work to each publish. Neither was kept.
+
+## Ended (K7b)
+
+[A drop now waits for a run from after its seal](../design/a-drop-waits-for-a-run.md). Test: `TestABackdatedClaimStaysForTheNextBackup`, in which every disk is replaced.

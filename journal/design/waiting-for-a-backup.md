@@ -1,5 +1,7 @@
 # Which claims wait for a backup
 
+> Superseded by [A drop waits for a run from after its seal](a-drop-waits-for-a-run.md).
+
 ## The problem
 
 A claim that is published with an old `at` may expire within seconds, before any run of a backup has seen it ([K7](../bugs/K7-a-backdated-claim-misses-every-backup.md)).
