@@ -56,6 +56,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Expiry
 
 - [A drop is final](design/a-drop-is-final.md)
+- [A drop waits for a run from after its seal](design/a-drop-waits-for-a-run.md)
 - [A policy from a stale node](design/a-policy-from-a-stale-node.md)
 - [A store that levels off](design/a-store-that-levels-off.md)
 - [Age is lived time](design/age-is-lived-time.md)
@@ -163,7 +164,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
 - [Halving the operator's pages](design/the-operators-pages.md)
 - [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
-- [Which claims wait for a backup](design/waiting-for-a-backup.md)
+- [Which claims wait for a backup](design/waiting-for-a-backup.md) (superseded)
 - [An export says what it vouches for](design/what-an-export-vouches-for.md)
 - [What backups rest on](design/what-backups-rest-on.md)
 - [Who may call what](design/who-may-call-what.md)
