@@ -40,6 +40,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Counting
 
+- [A resolve lists what it closes](design/a-resolve-lists-what-it-closes.md)
 - [The time of the code under test](design/built-at.md)
 - [Conclusions that rest on their roots](design/conclusions-rest-on-roots.md)
 - [Counting methods](design/counting-methods.md)
