@@ -123,6 +123,7 @@ func (m *Mesh) acceptPeers() {
 
 // admit returns the connection once an enrolled peer has shaken hands and the machine has room for it.
 func (m *Mesh) admit(s *socket) (c *conn) {
+	began, _ := m.clock.read(time.Now())
 	secure := tls.Server(s, m.tls.Server())
 	var peer identity.Node
 	err := handshake(m.ctx, secure)
@@ -134,7 +135,7 @@ func (m *Mesh) admit(s *socket) (c *conn) {
 	}
 	if err == nil {
 		m.input(func(now time.Duration) {
-			if id := m.machine.Admit(now, peer); id != 0 {
+			if id := m.machine.Admit(now, began, peer); id != 0 {
 				c = m.newConn(id)
 				c.socket, c.tls = s, secure
 			}

@@ -14,6 +14,7 @@ import (
 
 // Config is what a Table is made from.
 type Config struct {
+	// Wall is the wall clock as of the present input. A later reading would make each stall look like a clock that is fast.
 	Wall func() time.Time
 	// Leapt is how much of the protocol's time was skipped and not lived through. Nil means none.
 	Leapt func() time.Duration
@@ -23,11 +24,21 @@ type reading struct {
 	// heard is no later than the moment at which it was taken. It is 0 for a node never heard of.
 	heard time.Duration
 	// zero is what its wall clock would have read when this node's monotonic clock read zero, in microseconds since 1970.
-	zero int64
+	// A reading seems behind by its time on the way, so the truth may be up to lag more.
+	zero, lag int64
 	// catchingUp is how the node then was. It travels with the reading, so a node that returns is never taken to be as it was before.
 	// It was taken to be so from since on.
 	catchingUp bool
 	since      time.Duration
+}
+
+// judged returns the zero that a reading gives a node whose own is right. That is the nearest that the reading allows,
+// so a reading that was 3 s on its way says nothing against a clock that it puts 3 s ahead. A clock that is surely wrong is no guide.
+func (r reading) judged(right int64) int64 {
+	if nearest := min(max(right, r.zero), r.zero+r.lag); !differ(nearest, right, Tolerance) {
+		return nearest
+	}
+	return r.zero
 }
 
 // Table is one node's readings.
@@ -99,6 +110,11 @@ func (t *Table) Steady() time.Duration { return t.links.Now() - t.config.Leapt()
 
 // ownZero is this node's own reading.
 func (t *Table) ownZero() int64 { return t.config.Wall().UnixMicro() - t.Steady().Microseconds() }
+
+// datingZero is the zero by which this node has been dating claims.
+func (t *Table) datingZero() int64 {
+	return t.median.Dating(t.Steady(), t.config.Wall()).UnixMicro() - t.Steady().Microseconds()
+}
 
 // Now returns the lab's time, and the number of hosts that have a vote in it. With under three, it is this node's clock.
 func (t *Table) Now() (now time.Time, hosts int) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/internal/mesh/health"
 )
 
 // A node that has just become ready would otherwise date its first claims by its own clock, however wrong.
@@ -54,6 +56,53 @@ func TestDelaysThatAddUpOverHopsAreNoWrongClock(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// No two clocks are quite the same, so a reading is seldom just what the reader's own clock and its trip explain.
+func TestDelaysDoNotAddUpWhereClocksDifferALittle(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30})
+	leaf := w.all[len(w.all)-1]
+	hops := w.hopsTo(leaf)
+	for _, n := range w.all {
+		n.skew = -time.Duration(hops[n]) * 400 * time.Millisecond
+	}
+	w.run(5 * time.Second)
+	w.delay = func(from, to int) time.Duration {
+		if hops[w.all[from]] > hops[w.all[to]] {
+			return 2800 * time.Millisecond
+		}
+		return time.Millisecond
+	}
+	for range 125 {
+		w.run(200 * time.Millisecond)
+		if ahead, warning := leaf.dates(), leaf.status().Warnings[health.Clock]; ahead != 0 || warning != "" {
+			t.Fatalf("at %v, a node with a right clock dates claims %v ahead, and warns: %s", w.now, ahead, warning)
+		}
+	}
+}
+
+// A starved node makes its own Hello long after the peer's, which has waited in the socket.
+func TestAGreetingThatHasWaitedIsNoWrongClock(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 5})
+	starved := w.all[4]
+	starved.kill()
+	starved.stall = 6 * time.Second
+	w.firewalled = func(_, to int) bool { return to == starved.rank }
+	w.delay = func(_, to int) time.Duration {
+		if to == starved.rank {
+			return starved.stall + time.Millisecond
+		}
+		return time.Millisecond
+	}
+	starved.start()
+	for range 200 {
+		w.run(200 * time.Millisecond)
+		if ahead := starved.dates(); ahead != 0 {
+			t.Fatalf("at %v, a node with a right clock dates claims %v ahead", w.now, ahead)
+		}
 	}
 }
 

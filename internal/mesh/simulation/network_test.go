@@ -78,7 +78,7 @@ func (w *world) dial(from *node, d links.Dial) {
 func (e *end) connect(to *node) {
 	far := &end{node: to, other: e, purpose: e.purpose, admitted: true}
 	to.input(func(now time.Duration) {
-		if far.id = to.machine.Admit(now, e.node.peer); far.id != 0 {
+		if far.id = to.machine.Admit(now, now, e.node.peer); far.id != 0 {
 			to.ends[far.id], e.other = far, far
 		}
 	})
@@ -86,7 +86,14 @@ func (e *end) connect(to *node) {
 		e.lose(errReset)
 		return
 	}
-	e.node.input(func(now time.Duration) { e.node.machine.Connected(now, e.id, 2*to.w.delay(e.node.rank, to.rank)) })
+	connected := func() {
+		e.node.input(func(now time.Duration) { e.node.machine.Connected(now, e.id, 2*to.w.delay(e.node.rank, to.rank)) })
+	}
+	if e.node.stall == 0 {
+		connected()
+	} else {
+		e.node.after(e.node.stall, connected)
+	}
 }
 
 func (e *end) lose(cause error) {

@@ -21,6 +21,9 @@ import (
 
 // node is one machine of the lab: the driver of a protocol.Machine, and a disk that outlives it.
 type node struct {
+	// stall is how long it takes to notice that a dial has succeeded.
+	stall time.Duration
+
 	w     *world
 	rank  int
 	key   *identity.NodeKey
