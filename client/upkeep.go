@@ -54,16 +54,22 @@ type Falls struct {
 	Total    int      `json:"total" doc:"The findings whose count would fall."`
 	Findings []Fall   `json:"findings" doc:"Up to 1,000 of the findings whose count would fall, highest count first."`
 	Raised   int      `json:"raised" doc:"The findings whose count or open count would rise, as when a retraction or a resolve is withdrawn."`
-	Misdated Misdated `json:"misdated,omitzero" doc:"For a void: what the agent made in the span, but dated outside it. The other figures include its spans."`
+	Misdated Misdated `json:"misdated,omitzero" doc:"For a void: what the agent made in the span, but dated outside it. The other figures include those that it names."`
 	View
 }
 
 // Misdated is what an agent made in a span of time, but dated outside it. Only the agent's own node can tell.
 type Misdated struct {
-	Claims       int      `json:"claims,omitzero" doc:"The claims that this node signed in the span."`
-	Spans        []Span   `json:"spans,omitempty" doc:"The further voids that cover those, and no other claim."`
-	Uncovered    int      `json:"uncovered,omitzero" doc:"The claims that may have been made in the span, and are not covered."`
-	UncoveredIDs []string `json:"uncovered_ids,omitempty" doc:"Up to 100 of those."`
+	Named        []NamedClaim `json:"named,omitempty" doc:"The claims that this node signed in the span, or after the claim. The void names each."`
+	Uncovered    int          `json:"uncovered,omitzero" doc:"The claims that may have been made then, and are not covered."`
+	UncoveredIDs []string     `json:"uncovered_ids,omitempty" doc:"Up to 100 of those."`
+	Doubts       []string     `json:"doubts,omitempty" doc:"Each reason why the void may leave something, in a phrase for people."`
+}
+
+// NamedClaim is a claim that a void names.
+type NamedClaim struct {
+	ID string    `json:"id"`
+	At time.Time `json:"at"`
 }
 
 // Span is the times from Since up to, but not including, Until.
@@ -81,6 +87,11 @@ type Fall struct {
 // PreviewVoid says what voiding what an agent dated or made in [since, until) would do. It changes nothing.
 func (c *Client) PreviewVoid(ctx context.Context, agent string, since, until time.Time) (Falls, error) {
 	return preview[Falls](ctx, c, "void", params{}.text("agent", agent).time("since", since).time("until", until))
+}
+
+// PreviewVoidAfter is PreviewVoid for what an agent published after a claim.
+func (c *Client) PreviewVoidAfter(ctx context.Context, agent, claim string) (Falls, error) {
+	return preview[Falls](ctx, c, "void", params{}.text("agent", agent).text("after", claim))
 }
 
 // PreviewRevokeAgent says what revoking an agent would do. It changes nothing.

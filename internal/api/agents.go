@@ -12,12 +12,6 @@ type agentsParams struct {
 	Limit int `query:"limit" minimum:"1" doc:"List only so many of the busiest."`
 }
 
-type voidParams struct {
-	Agent string `query:"agent" required:"true"`
-	Since string `query:"since" required:"true" doc:"RFC 3339. The lowest at."`
-	Until string `query:"until" required:"true" doc:"RFC 3339. The claims have a lower at than this."`
-}
-
 type revokeParams struct {
 	Agent string `query:"agent"`
 	Node  string `query:"node" doc:"In place of agent."`
@@ -62,40 +56,6 @@ func (s *server) listAgents(_ *call, params *agentsParams) (client.Agents, error
 
 func notEnrolled(field, name string) error {
 	return refuseField(client.ProblemNotFound, field, "none is enrolled as %.100q", name)
-}
-
-func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ error) {
-	since, err := parseLowerBound("since", params.Since)
-	if err != nil {
-		return none, err
-	}
-	until, err := parseUpperBound("until", params.Until)
-	if err != nil {
-		return none, err
-	}
-	if until <= since {
-		return none, invalid("until", "must lie after since")
-	}
-	view := s.Registry.View()
-	if _, known := view.Agent(params.Agent); !known {
-		return none, notEnrolled("agent", params.Agent)
-	}
-	span := identity.Void{Since: since, Until: until - 1} // a void's record includes its end
-	misdated, err := s.Queries.Misdated(j, params.Agent, s.Node, span)
-	if err != nil {
-		return none, err
-	}
-	falls, err := s.preview(j, view.IfVoided(params.Agent, append(misdated.Spans, span)...))
-	if misdated.Claims+misdated.Uncovered == 0 {
-		return falls, err
-	}
-	falls.Misdated = client.Misdated{
-		Claims: misdated.Claims, Uncovered: misdated.Uncovered, UncoveredIDs: idStrings(misdated.UncoveredIDs),
-		Spans: mapped(misdated.Spans, func(v identity.Void) client.Span {
-			return client.Span{Since: timeOf(v.Since), Until: timeOf(v.Until + 1)}
-		}),
-	}
-	return falls, err
 }
 
 func (s *server) previewRevoke(j *job, params *revokeParams) (none client.Falls, _ error) {

@@ -13,9 +13,29 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 )
 
-// Void withdraws the claims that an agent has dated within some spans.
-func (a *Admin) Void(ctx context.Context, name string, spans ...client.Span) (Change, error) {
-	return a.void(ctx, a.authority.Void, name, spans...)
+// Void withdraws the claims that an agent has dated within a span.
+func (a *Admin) Void(ctx context.Context, name string, span client.Span) (Change, error) {
+	return a.void(ctx, a.authority.Void, name, span)
+}
+
+// VoidNamed withdraws the claims that a preview has named.
+func (a *Admin) VoidNamed(ctx context.Context, name string, named []client.NamedClaim) (Change, error) {
+	claims := make([]identity.NamedClaim, len(named))
+	for i, c := range named {
+		id, err := claim.ParseID(c.ID)
+		if err != nil {
+			return Change{}, err
+		}
+		claims[i] = identity.NamedClaim{ID: id, At: uint64(c.At.UnixMicro())}
+	}
+	if err := a.checkAgent(ctx, name); err != nil {
+		return Change{}, err
+	}
+	records, err := a.authority.VoidNamed(name, claims)
+	if err != nil {
+		return Change{}, err
+	}
+	return a.send(ctx, records...)
 }
 
 // VoidPublished is Void, but if the span has yet to end, the agent's node refuses its claims of other dates until then.
@@ -30,22 +50,19 @@ func (a *Admin) VoidPublished(ctx context.Context, name string, span client.Span
 	return a.void(ctx, a.authority.OngoingVoid, name, span)
 }
 
-func (a *Admin) void(ctx context.Context, sign func(name string, since, until uint64) ([]byte, error), name string, spans ...client.Span) (Change, error) {
+func (a *Admin) void(ctx context.Context, sign func(name string, since, until uint64) ([]byte, error), name string, span client.Span) (Change, error) {
 	if err := a.checkAgent(ctx, name); err != nil {
 		return Change{}, err
 	}
-	records := make([][]byte, len(spans))
-	for i, span := range spans {
-		first, last := max(span.Since.UnixMicro(), 0), span.Until.UnixMicro()-1
-		if last < first {
-			return Change{}, errors.New("no claim can lie in that span of time")
-		}
-		var err error
-		if records[i], err = sign(name, uint64(first), uint64(last)); err != nil {
-			return Change{}, err
-		}
+	first, last := max(span.Since.UnixMicro(), 0), span.Until.UnixMicro()-1
+	if last < first {
+		return Change{}, errors.New("no claim can lie in that span of time")
 	}
-	return a.send(ctx, records...)
+	record, err := sign(name, uint64(first), uint64(last))
+	if err != nil {
+		return Change{}, err
+	}
+	return a.send(ctx, record)
 }
 
 // Retain replaces the lab's policy. The zero policy keeps everything.

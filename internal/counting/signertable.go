@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/lineage"
@@ -28,6 +29,8 @@ type SignerTable struct {
 	voids       bool   // some enrolment has one
 	moves       bool   // some origin has enrolments on two nodes
 	revocations bool   // some enrolment is revoked or unknown
+	// named has a naming for each held claim that a void names. Later tables add to it, but only claims that this one's readers lack.
+	named *sync.Map
 	// mostKeys is the most enrolments of any origin, and unknown those that have none.
 	mostKeys, unknown int
 }
@@ -46,7 +49,7 @@ type Enroller struct {
 
 // NewEnroller starts a SignerTable that applies the first so many revocations and voids. levelAt is the position among them of the counting level.
 func NewEnroller(withdrawals, levelAt uint64) *Enroller {
-	return &Enroller{SignerTable{applied: withdrawals, levelAt: levelAt}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
+	return &Enroller{SignerTable{named: new(sync.Map), applied: withdrawals, levelAt: levelAt}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
 }
 
 // Add numbers the next enrolment. One without an origin is never counted.
@@ -129,13 +132,6 @@ func (c *SignerTable) Revoked(enrolment uint32) bool {
 	return m.Origin == "" || m.RevokedAt != 0 && m.RevokedAt <= c.applied
 }
 
-// Voided reports whether a void covers any of an enrolment's time from first to last.
-func (c *SignerTable) Voided(enrolment uint32, first, last uint64) bool {
-	return slices.ContainsFunc(c.members[enrolment].Voids, func(v identity.Void) bool {
-		return v.Position <= c.applied && (v.Covers(first) || first <= v.Since && v.Since <= last)
-	})
-}
-
 // Differs reports whether another SignerTable of the same records applies one for an enrolment that this does not.
 func (c *SignerTable) Differs(other *SignerTable, enrolment uint32) bool {
 	return c.Revoked(enrolment) != other.Revoked(enrolment) || slices.ContainsFunc(c.members[enrolment].Voids, func(v identity.Void) bool {
@@ -143,9 +139,9 @@ func (c *SignerTable) Differs(other *SignerTable, enrolment uint32) bool {
 	})
 }
 
-// AnyVoided reports whether Voided is true of any member of a set.
+// AnyVoided reports whether MayBeVoided is true of any member of a set.
 func (c *SignerTable) AnyVoided(set lineage.Set, first, last uint64) (found bool) {
-	c.eachSpecial(set, func(enrolment uint32) { found = found || c.Voided(enrolment, first, last) })
+	c.eachSpecial(set, func(enrolment uint32) { found = found || c.MayBeVoided(enrolment, first, last) })
 	return found
 }
 
@@ -219,7 +215,7 @@ func (c *SignerTable) eachSpecial(set lineage.Set, fn func(enrolment uint32)) {
 
 // Honours reports whether a retraction withdraws anything.
 func (c *SignerTable) Honours(r *Claim) bool {
-	return !c.Revoked(r.Enrolment) && !c.Voided(r.Enrolment, r.At, r.At) && c.Origin(r.Enrolment) == c.Origin(r.Target)
+	return !c.Revoked(r.Enrolment) && !c.Voided(r.Seq, r.Enrolment, r.At) && c.Origin(r.Enrolment) == c.Origin(r.Target)
 }
 
 // Special is false of an enrolment that is its origin's only one, and of which no record withdraws anything.

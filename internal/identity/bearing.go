@@ -36,6 +36,8 @@ func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim, withLevel bool)
 			return slices.ContainsFunc(revocable[endingKey{r.Kind, r.Name}], func(enrolment *record) bool { return e.covers(enrolment, r.Kind) })
 		case void:
 			return slices.ContainsFunc(times[r.Name], Void{Since: r.Since, Until: r.Until}.Covers)
+		case namedVoid:
+			return slices.ContainsFunc(Void{Claims: string(r.Claims)}.Named(), func(id claim.ID) bool { _, held := claims[id]; return held })
 		case featureLevel:
 			return withLevel && r.Level == CountingLevel
 		case withholding:

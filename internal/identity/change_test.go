@@ -39,7 +39,7 @@ func TestAChangeGivesTheViewThatARestartWouldAndLeavesOlderOnesAlone(t *testing.
 			add(t, registry, some...)
 			view := registry.View()
 			said[view] = describe(view, enrolments)
-			old.IfVoided(agents[0].Name, identity.Void{Until: 9})
+			old.IfVoided(agents[0].Name, nil, identity.Void{Until: 9})
 			old.IfAgentRevoked(agents[0].Name)
 
 			content, err := registry.Bundled()

@@ -97,7 +97,7 @@ func Open(fsys disk.FS, dir string) (*Registry, error) {
 
 // withdraws reports whether a record can have a position among View.Withdrawals.
 func (r *record) withdraws() bool {
-	return r.Kind == nodeRevocation || r.Kind == agentRevocation || r.Kind == void || r.Kind == featureLevel && r.Level >= CountingLevel
+	return r.Kind == nodeRevocation || r.Kind == agentRevocation || r.Kind == void || r.Kind == namedVoid || r.Kind == featureLevel && r.Level >= CountingLevel
 }
 
 // orderWithdrawals puts those among some records in the order in which they arrived, and any others last. No other record moves.

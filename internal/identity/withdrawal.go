@@ -6,16 +6,19 @@ import (
 	"math"
 )
 
-// Void withdraws an origin's observations and derivations in a range of time.
+// Void withdraws an origin's observations and derivations in a range of time, or only those of them that it names.
 type Void struct {
 	Since, Until uint64 // microseconds since 1970, both included
 	Position     uint64 // see View.Withdrawals
 	// Ongoing says that until its end, the origin's node signs nothing whose date would escape it.
 	Ongoing bool
+
+	// Claims has the ids that it names, end to end, if any.
+	Claims string
 }
 
-// Covers reports whether the void withdraws a claim with this at.
-func (v Void) Covers(at uint64) bool { return v.Since <= at && at <= v.Until }
+// Covers reports whether the void withdraws every claim with this at.
+func (v Void) Covers(at uint64) bool { return !v.NamesClaims() && v.Since <= at && at <= v.Until }
 
 // CountingLevel is the feature level from which a root is judged in its own finding, and a run is dated by its first claim.
 const CountingLevel = 4
@@ -55,11 +58,11 @@ func (v *View) IfNodeRevoked(name string) *View {
 	return v.assuming(statement{Kind: nodeRevocation, Name: name})
 }
 
-// IfVoided returns the view that voids of some spans would give, for a dry run. Their positions are not read.
-func (v *View) IfVoided(name string, spans ...Void) *View {
-	voids := make([]statement, len(spans))
-	for i, span := range spans {
-		voids[i] = statement{Kind: void, Name: name, Since: span.Since, Until: span.Until}
+// IfVoided returns the view that voids of some spans, and of some claims by name, would give, for a dry run. Positions are not read.
+func (v *View) IfVoided(name string, named []NamedClaim, spans ...Void) *View {
+	voids := namedVoids(name, named)
+	for _, span := range spans {
+		voids = append(voids, statement{Kind: void, Name: name, Since: span.Since, Until: span.Until})
 	}
 	return v.assuming(voids...)
 }

@@ -27,7 +27,10 @@ type Fall struct {
 // identity.View.IfVoided and its like return. It lists up to limit findings, and tells progress about what share of its work is done.
 func (q *Queries) Preview(ctx context.Context, records tally.Records, limit int, progress func(float64)) (Preview, error) {
 	return Answer(ctx, q, func(v *View) (p Preview, err error) {
-		after := v.Tally.SignerTableOf(records)
+		after, err := v.Tally.SignerTableOf(records, v.SeqOf)
+		if err != nil {
+			return p, err
+		}
 		var touched []uint64
 		if touched, p.Claims, err = v.touchedBy(new(after.AsOf(v.SignerTable.Applied())), &after, v.Head.Claims); err != nil {
 			return p, err

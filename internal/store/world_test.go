@@ -136,13 +136,18 @@ func (w *world) revoke(e *enrolment) {
 	}
 }
 
-func (w *world) void(origin string, since, until uint64) {
+// void withdraws what an origin dated in a span, or only some named claims there.
+func (w *world) void(origin string, since, until uint64, named ...*made) {
+	ids := ""
+	for _, m := range named {
+		ids += string(m.id[:])
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.stamps = append(w.stamps, rand.Uint64())
 	for _, e := range w.enrolments {
 		if e.Origin == origin {
-			e.Voids = append(slices.Clip(e.Voids), identity.Void{Since: since, Until: until, Position: uint64(len(w.stamps))})
+			e.Voids = append(slices.Clip(e.Voids), identity.Void{Since: since, Until: until, Position: uint64(len(w.stamps)), Claims: ids})
 		}
 	}
 }
@@ -156,7 +161,11 @@ func (w *world) withdraw() {
 	if w.rng.IntN(3) == 0 {
 		w.revoke(pick(w.rng, w.enrolments...))
 	} else {
-		w.void(m.by.Origin, m.At, m.At+pick[uint64](w.rng, 0, 20_000, 100_000))
+		var named []*made
+		for i := 0; i < len(w.claims) && m.id[claim.IDSize-1]%3 == 0; i += 2 {
+			named = append(named, w.claims[i])
+		}
+		w.void(m.by.Origin, m.At, m.At+pick[uint64](w.rng, 0, 20_000, 100_000), named...)
 	}
 }
 

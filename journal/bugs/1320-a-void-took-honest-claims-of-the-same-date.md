@@ -17,4 +17,4 @@ Gaps of over a millisecond are now left open, unless that takes over 1,000 voids
 But the claim then has another `at` than its agent gave, and so an id that depends on the voids that its node knows. The same `at` must give the same id, since other lines cite it, so this was not kept.
 A void that names ids is left to try. Fourteen places ask whether a claim is voided, by its date alone, and most read rows of the index that have no id.
 
-**Still open** for a later claim with the very same date: see [215](215-what-escapes-a-revocation.md), and its case in `test/open`.
+**Fixed since:** [a void names claims](../design/a-void-names-claims.md), and the further voids of dates are gone.

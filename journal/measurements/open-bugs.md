@@ -37,13 +37,11 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
 | Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | [1400](../../test/open/1400-an-old-import-undoes-a-retraction-that-its-node-lacks.py) |
 | Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | [234](../../test/open/234-a-word-runs-into-ubsans-line.py) |
-| Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
 | Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
 | Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | [4158b](../../test/open/4158b-a-node-of-the-last-release-returns-after-a-restore.py) |
 | Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | [4245b](../../test/open/4245b-an-old-commands-copy-of-a-renamed-panic-counts.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
-| Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
 | Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
 | Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |

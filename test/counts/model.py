@@ -8,7 +8,7 @@ class Model:
     def __init__(m, claims, records):
         m.c = {c.id: c for c in sorted(claims, key=lambda c: c.id)}
         m.enr = {r.id: r for r in records if r.kind == 2}
-        m.voids = [r for r in records if r.kind == 7]
+        m.voids = [r for r in records if r.kind in (7, 12)]
         m.gone = {
             e.id
             for e in m.enr.values()
@@ -57,7 +57,8 @@ class Model:
         return c.enrolment in m.gone
 
     def voided(m, c):
-        return any(v.name == m.origin(c) and v.since <= c.at <= v.until for v in m.voids)
+        covering = (v for v in m.voids if v.name == m.origin(c) and v.since <= c.at <= v.until)
+        return any(v.kind == 7 or c.id in v.named for v in covering)
 
     def honoured(m, r):
         return not m.revoked(r) and not m.voided(r) and m.origin(r) == m.origin(m.c[r.parents[0]])

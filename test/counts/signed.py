@@ -93,6 +93,7 @@ def record(text):
         node=r.get(6),
         since=r.get(12, 0),
         until=r.get(13, 0),
+        named=ids(r.get(170, b"")),
         curator=r.get(30, False),
         fields=r,
     )

@@ -37,7 +37,7 @@ func (m *Marking) newVoided(signerTable *counting.SignerTable) voided {
 }
 
 func (v voided) add(seq uint64, enrolment uint32, at uint64) {
-	for void := range v.signerTable.VoidsAt(enrolment, at) {
+	for void := range v.signerTable.VoidsOf(seq, enrolment, at) {
 		key := originsVoid{v.signerTable.Origin(enrolment), void}
 		c := v.byVoid[key]
 		c.claims++

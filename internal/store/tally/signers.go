@@ -63,11 +63,14 @@ func (s *Signing) MayHaveWithdrawn(signerTable *counting.SignerTable, enrolment 
 	return signerTable.Special(enrolment) || s.retracted.Has(enrolment)
 }
 
+// SeqFinder tells the seq of a claim that is held.
+type SeqFinder func(*claim.ID) (seq uint64, held bool, err error)
+
 // SignerTableOf returns what other records would say of the same enrolments.
-func (s *Signing) SignerTableOf(records Records) counting.SignerTable {
+func (s *Signing) SignerTableOf(records Records, seqOf SeqFinder) (counting.SignerTable, error) {
 	t := signerTable{Signing: Signing{ids: s.ids}, records: records}
-	t.refresh()
-	return t.SignerTable
+	err := t.refresh(seqOf)
+	return t.SignerTable, err
 }
 
 // signerTable numbers enrolments in the order in which their first claims were
@@ -79,6 +82,8 @@ type signerTable struct {
 	numbers  map[claim.EnrolmentID]uint32
 	guesses  [1 << 15]uint16 // by the first bits of an id, the number that was last asked for
 	enroller *counting.Enroller
+	// named has the positions of the voids that name each claim, since rows have no ids.
+	named map[claim.ID][]uint64
 }
 
 func (t *signerTable) load() error {
@@ -96,7 +101,8 @@ func (t *signerTable) load() error {
 }
 
 // refresh reads the records again.
-func (t *signerTable) refresh() {
+func (t *signerTable) refresh(seqOf SeqFinder) error {
+	t.named = map[claim.ID][]uint64{}
 	t.enroller, t.Unknown = counting.NewEnroller(t.records.Withdrawals(), t.records.CountingLevelAt()), 0
 	for _, id := range t.ids {
 		t.enter(id)
@@ -106,12 +112,32 @@ func (t *signerTable) refresh() {
 		t.addRetractor(n)
 	}
 	t.Edition++
+	for id := range t.named {
+		if seq, held, err := seqOf(&id); err != nil {
+			return err
+		} else if held {
+			t.noteNamed(&id, seq)
+		}
+	}
+	return nil
+}
+
+// noteNamed is called as a claim or a void arrives, whichever is the later.
+func (t *signerTable) noteNamed(id *claim.ID, seq uint64) {
+	for _, position := range t.named[*id] {
+		t.enroller.NoteNamed(seq, position)
+	}
 }
 
 func (t *signerTable) enter(id claim.EnrolmentID) {
 	signer, known := t.records.Signer(id)
 	t.enroller.Add(signer)
 	t.Unknown += bit(!known)
+	for _, void := range signer.Voids {
+		for _, id := range void.Named() {
+			t.named[id] = append(t.named[id], void.Position)
+		}
+	}
 }
 
 // stale reports whether records have arrived that the SignerTable should apply.
@@ -134,6 +160,9 @@ func (t *signerTable) number(entries []*Entry) {
 		if id := &e.Claim.Enrolment; int(e.signer) >= len(t.ids) || t.ids[e.signer] != *id {
 			e.signer = t.numberOf(*id)
 			*t.guess(id) = uint16(e.signer)
+		}
+		if len(t.named) > 0 {
+			t.noteNamed(&e.ID, e.Seq)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
@@ -93,7 +94,9 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, er
 			}
 		}
 	}
-	w.signers.refresh()
+	if err := w.signers.refresh(w.seqOf); err != nil {
+		return nil, err
+	}
 	w.signers.Arrivals.restart(w.arrival())
 	w.retractedBelow = w.Claims()
 	return w, cmp.Or(w.loadPage(), w.loadCitations(), w.loadLinks())
@@ -123,13 +126,18 @@ func (w *Writer) State() State {
 func (w *Writer) Look() { w.tip = w.ledger.Tip() }
 
 // SignersChanged applies the records that have arrived, and reports whether State has changed.
-func (w *Writer) SignersChanged() bool {
-	stale := w.signers.stale()
-	if stale {
-		w.signers.refresh()
-		w.signers.Arrivals.add(w.arrival())
+// After an error the index must not be used.
+func (w *Writer) SignersChanged() (bool, error) {
+	if !w.signers.stale() {
+		return false, nil
 	}
-	return stale
+	err := w.signers.refresh(w.seqOf)
+	w.signers.Arrivals.add(w.arrival())
+	return true, err
+}
+
+func (w *Writer) seqOf(id *claim.ID) (seq uint64, held bool, err error) {
+	return w.ledger.SeqOf(id, new(index.Hint))
 }
 
 func (w *Writer) arrival() Arrival { return Arrival{w.signers.SignerTable.Applied(), w.Claims()} }

@@ -1,0 +1,100 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/query"
+)
+
+type voidParams struct {
+	Agent string `query:"agent" required:"true"`
+	Since string `query:"since" doc:"RFC 3339. The lowest at."`
+	Until string `query:"until" doc:"RFC 3339. The claims have a lower at than this."`
+	After string `query:"after" doc:"In place of since and until: the id of a claim. The void is of what the agent published after it, and of its pending claims."`
+}
+
+var doubts = map[query.Doubt]string{
+	query.SignedElsewhere: "only the node that signed a claim knows when it was published, so run this there",
+	query.Unrecorded:      "this node has no record of when some came, so give a span that holds their dates",
+	query.Stepped:         "this node's clock stepped in or beside the span, so give --after with the last claim that is to stay",
+	query.Waiting:         "no node notes when a pending claim came, so give --after, which covers them all",
+	query.TooMany:         fmt.Sprintf("one void names at most %d claims, so run it again, or revoke the agent", identity.MostNamed),
+}
+
+func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ error) {
+	view := s.Registry.View()
+	spans, err := params.spans()
+	if err != nil {
+		return none, err
+	}
+	agent, known := view.Agent(params.Agent)
+	if !known {
+		return none, notEnrolled("agent", params.Agent)
+	}
+	found, err := s.findMisdated(j, params, spans)
+	if err != nil {
+		return none, err
+	}
+	shown := client.Misdated{Uncovered: found.Uncovered, UncoveredIDs: idStrings(found.UncoveredIDs)}
+	for _, doubt := range found.Doubts {
+		shown.Doubts = append(shown.Doubts, doubts[doubt])
+	}
+	if node, listed := s.Mesh.Health()[agent.Node]; listed && node.State == health.Silent {
+		shown.Doubts = append(shown.Doubts, fmt.Sprintf("the agent's node, %s, is away, and may hold more, so run this there once it is back", agent.Node))
+	}
+	if len(found.Named) > 0 && view.Level() < identity.NamedVoidLevel {
+		shown.Uncovered, found.Named = shown.Uncovered+len(found.Named), nil
+		shown.Doubts = append(shown.Doubts, "a void can name claims only after `echomem upgrade finalize`, so run this again then")
+	}
+	for _, c := range found.Named {
+		shown.Named = append(shown.Named, client.NamedClaim{ID: c.ID.String(), At: timeOf(c.At)})
+	}
+	falls, err := s.preview(j, view.IfVoided(params.Agent, found.Named, spans...))
+	if len(shown.Named)+len(shown.Doubts) > 0 {
+		falls.Misdated = shown
+	}
+	return falls, err
+}
+
+// spans returns the span of dates, or none if the void goes by a claim.
+func (p *voidParams) spans() ([]identity.Void, error) {
+	switch {
+	case p.After != "" && p.Since+p.Until != "":
+		return nil, invalid("after", "stands in place of since and until")
+	case p.After != "":
+		return nil, nil
+	case p.Since == "":
+		return nil, invalid("since", "is required, unless after is given")
+	case p.Until == "":
+		return nil, invalid("until", "is required, unless after is given")
+	}
+	since, err := parseLowerBound("since", p.Since)
+	if err != nil {
+		return nil, err
+	}
+	until, err := parseUpperBound("until", p.Until)
+	if err == nil && until <= since {
+		err = invalid("until", "must lie after since")
+	}
+	return []identity.Void{{Since: since, Until: until - 1}}, err // a void's record includes its end
+}
+
+func (s *server) findMisdated(j *job, params *voidParams, spans []identity.Void) (none query.Misdated, _ error) {
+	if len(spans) > 0 {
+		return s.Queries.Misdated(j, params.Agent, s.Node, spans[0])
+	}
+	after, err := claim.ParseID(params.After)
+	if err != nil {
+		return none, invalid("after", "%v", err)
+	}
+	found, err := s.Queries.MadeAfter(j, params.Agent, s.Node, after)
+	if errors.Is(err, query.ErrNotFound) {
+		err = refuseField(client.ProblemNotFound, "after", "this node has accepted no claim with that id")
+	}
+	return found, err
+}
