@@ -50,6 +50,7 @@ type Request struct {
 	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join. In a resolve, in place of parents. One that the node does not hold is a 404."`
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
+	Copy       bool       `json:"copy,omitzero" doc:"Observations only: somebody else saw it, as with another agent's crash log. It never counts, and reopens nothing. It needs feature level 5."`
 	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is retracted or voided, this one is withdrawn."`
 	Line       string     `json:"line,omitempty" doc:"Any kind but a relay, up to 256 bytes: which line of which file this is. An import gives it, to know what it has published before. It changes no count. It needs feature level 4."`
 	Method     string     `json:"method,omitempty" doc:"Observations and derivations: the tool or model behind it. Up to 128 bytes once trimmed, lower-cased and put in NFC. It changes no count. It needs feature level 3."`
@@ -93,6 +94,7 @@ type Claim struct {
 	Key          string      `json:"key,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
 	Line         string      `json:"line,omitempty" doc:"The source's, as the first 32 hex digits of its SHA-256."`
 	Method       string      `json:"method,omitempty" doc:"The source's."`
+	Copy         bool        `json:"copy,omitzero" doc:"The source says that somebody else saw it."`
 	BuiltAt      time.Time   `json:"built_at,omitzero" doc:"The source's."`
 	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise."`
 	About        []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
@@ -190,7 +192,7 @@ type Comparison struct {
 	OnlyB      int      `json:"only_b" doc:"The observations beneath b alone."`
 	NewOrigins int      `json:"new_origins" doc:"The origins that b counts and a does not."`
 	Relation   Relation `json:"relation" enum:"echo,same_origin,independent,overlapping" doc:"The first that holds of echo (only_b is 0), same_origin (new_origins is 0), independent (shared is 0) and overlapping."`
-	Copied     int      `json:"copied" doc:"Those of only_b whose run is beneath a too; relation ignores runs. It is -1 where over 10,000 roots lie beneath the two."`
+	Copied     int      `json:"copied" doc:"Those of only_b that are copies, or whose run is beneath a too; relation ignores both. It is -1 where over 10,000 roots lie beneath the two."`
 }
 
 // NotCompared is the Copied of claims with too many roots for their runs to be compared.

@@ -79,7 +79,7 @@ type Uncounted struct {
 	Witness
 	Reason Reason `json:"reason" enum:"retracted,voided,revoked,copied,borrowed,too_many_runs,roots_withdrawn"`
 	By     string `json:"by,omitempty" doc:"The id of the retraction, or of the claim whose run it copies."`
-	CopyOf string `json:"copy_of,omitempty" doc:"The origin whose run it copies."`
+	CopyOf string `json:"copy_of,omitempty" doc:"The origin whose run it copies. Absent if it only says that it is a copy."`
 	Body   string `json:"body,omitempty" doc:"What the retraction says."`
 }
 

@@ -17,6 +17,14 @@ func (f Finding) Resolution() string {
 	return fmt.Sprintf("%s, but seen again since: open count %d", resolved, f.OpenCount)
 }
 
+// Copying says in a sentence how many agents have only copies of the finding. It is empty if none has.
+func (f Finding) Copying() string {
+	if f.Copies == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Agents that have only a copy of what another saw, and do not count: %d.", f.Copies)
+}
+
 // Grounds says in a sentence if the finding's derivations have lost observations that they rest on. It is empty if they have not.
 func (f Finding) Grounds() string {
 	switch {
@@ -47,9 +55,9 @@ func (c Comparison) Verdict() string {
 	case c.Copied <= 0:
 		return fmt.Sprintf("%s: %s", c.Relation, c.Relation.Meaning())
 	case c.Copied == c.OnlyB:
-		return "copy: b only repeats runs that a rests on, so it is no corroboration"
+		return "copy: b adds only copies, or runs that a rests on, so it is no corroboration"
 	}
-	return fmt.Sprintf("partly a copy: %d of the %d observations that b adds repeat runs that a rests on", c.Copied, c.OnlyB)
+	return fmt.Sprintf("partly a copy: %d of the %d observations that b adds are copies, or repeat runs that a rests on", c.Copied, c.OnlyB)
 }
 
 // Meaning says in a phrase what claim b adds to claim a.
@@ -68,7 +76,7 @@ func (r Reason) Meaning() string {
 		Retracted:      "it retracted its claim",
 		Voided:         "the authority voided its claim",
 		Revoked:        "it was revoked",
-		Copied:         "it reported the same run as another origin",
+		Copied:         "it has only a copy of what another saw",
 		Borrowed:       "it concluded it from other agents' observations",
 		TooManyRuns:    "its conclusion rests on too many runs to compare",
 		RootsWithdrawn: "the claims beneath its conclusion were withdrawn",

@@ -131,11 +131,15 @@ func (s *session) printUncounted(uncounted []client.Uncounted) {
 		s.print("\nNot counted:")
 	}
 	for _, u := range uncounted {
+		copied := "has only a copy of what somebody else saw"
+		if u.CopyOf != "" {
+			copied = "reported the same run as " + u.CopyOf
+		}
 		s.print("  %s %s", u.Origin, map[client.Reason]string{
 			client.Retracted:      "retracted it",
 			client.Voided:         "said it in a span that was voided",
 			client.Revoked:        "was revoked",
-			client.Copied:         "reported the same run as " + u.CopyOf,
+			client.Copied:         copied,
 			client.Borrowed:       "concluded it from other agents' observations",
 			client.TooManyRuns:    "concluded it from too many runs to compare",
 			client.RootsWithdrawn: "concluded it from claims that were withdrawn",

@@ -109,10 +109,12 @@ func (s *session) standingBeneath(c client.Claim) *int {
 	return &roots.Standing
 }
 
-// printGrounds says if a finding's derivations have lost what they rest on.
+// printGrounds says if a finding has copies, and if its derivations have lost what they rest on.
 func (s *session) printGrounds(f client.Finding) {
-	if text := f.Grounds(); text != "" {
-		s.print("%s", text)
+	for _, text := range []string{f.Copying(), f.Grounds()} {
+		if text != "" {
+			s.print("%s", text)
+		}
 	}
 }
 
@@ -127,7 +129,7 @@ func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 	text := fmt.Sprintf("%d beneath this claim", *c.Count)
 	finding, err := s.node.With(client.RetryFor(0)).FindingNumbers(s.ctx, c.Finding)
 	if err == nil {
-		text += fmt.Sprintf("; %d for its finding", finding.Count)
+		text += fmt.Sprintf("; %d for its finding", finding.Count) + marks(mark(finding.Copies > 0, fmt.Sprint("copies: ", finding.Copies)))
 	}
 	table.Field("count", text)
 	table.Field("resolved", finding.Resolution())
@@ -156,6 +158,7 @@ func addProvenance(table *terminal.Table, c client.Claim) {
 	table.Field(withdrawnText(c.WithdrawnBy), mark(c.Retracted, "its source counts in no finding: "+c.WithdrawnBy.Meaning()))
 	table.Field("withheld", mark(c.Withheld, "the lab's authority has withheld its body and evidence"))
 	table.Field("method", c.Method)
+	table.Field("copy", mark(c.Copy, "of what somebody else saw"))
 	table.Field("run", c.Run)
 	table.Field("report", c.Report)
 	table.Field("key", c.Key)

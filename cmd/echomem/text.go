@@ -94,9 +94,9 @@ func marks(texts ...string) string {
 }
 
 // findingColumns chooses the columns that a table of findings has beyond the usual.
-type findingColumns struct{ wide, open, withdrawn, methods, joined, byGroup, ids bool }
+type findingColumns struct{ wide, open, copies, withdrawn, methods, joined, byGroup, ids bool }
 
-func (c findingColumns) row(usual, wide []any, open, withdrawn, joined, methods, id any) []any {
+func (c findingColumns) row(usual, wide []any, open, copies, withdrawn, joined, methods, id any) []any {
 	if c.methods {
 		usual = slices.Insert(usual, 3, methods)
 	}
@@ -105,6 +105,9 @@ func (c findingColumns) row(usual, wide []any, open, withdrawn, joined, methods,
 	}
 	if c.withdrawn {
 		usual = slices.Insert(usual, 2, withdrawn)
+	}
+	if c.copies {
+		usual = slices.Insert(usual, 1, copies)
 	}
 	if c.open {
 		usual = slices.Insert(usual, 1, open)
@@ -137,16 +140,17 @@ func findingsTable(findings []client.Finding, columns findingColumns) *terminal.
 	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool {
 		return f.ResolvedBy != "" || columns.byGroup && f.Joined().ResolvedBy != ""
 	})
+	columns.copies = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Copies > 0 })
 	columns.withdrawn = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Grounds() != "" })
 	columns.joined = columns.byGroup || slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Group != nil })
 	columns.methods = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Methods > 0 })
-	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "WITHDRAWN", "JOINED", "METHODS", "FINDING")...)
+	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "COPIES", "WITHDRAWN", "JOINED", "METHODS", "FINDING")...)
 	for _, f := range findings {
 		open := openCell(f)
 		if columns.byGroup {
 			open = openCell(f.Joined())
 		}
-		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, open, withdrawnCell(f), f.JoinedCount, f.Methods, f.ID)...)
+		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, open, f.Copies, withdrawnCell(f), f.JoinedCount, f.Methods, f.ID)...)
 	}
 	return table
 }

@@ -54,6 +54,7 @@ func appendClaim(b []byte, c *client.Claim) []byte {
 	o.textIfAny("key", c.Key)
 	o.textIfAny("line", c.Line)
 	o.textIfAny("method", c.Method)
+	o.flag("copy", c.Copy)
 	if !c.BuiltAt.IsZero() {
 		o.time("built_at", c.BuiltAt)
 	}

@@ -20,6 +20,7 @@ type request struct {
 	Finding    *string           `json:"finding"`
 	Run        *string           `json:"run"`
 	Report     string            `json:"report"`
+	Copy       bool              `json:"copy"`
 	Key        string            `json:"key"`
 	Line       string            `json:"line"`
 	Method     string            `json:"method"`
@@ -66,7 +67,7 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
 	c.Report, c.Key, c.Line = claim.DigestOf(r.Report), claim.DigestOf(r.Key), claim.DigestOf(r.Line)
-	c.Method = r.Method
+	c.Method, c.Copy = r.Method, r.Copy
 	c.SameAs = orEmpty(r.SameAs)
 	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
 		return c, err

@@ -20,14 +20,14 @@ func why(r *query.Resolved) string {
 		return "it is borrowed, since it rests on another agent's observation. To count, derive from " +
 			"your own observations alone, and list the claims that you only refer to in `about`"
 	case client.Copied:
+		if r.CopyOf.Origin == "" {
+			return "it is a copy of what somebody else saw, or rests on one, and a copy never counts. To count, reproduce it in a run of your own"
+		}
 		what := "it is a copy, since its run was"
 		if r.Kind == claim.Derive {
 			what = "it is a copy, since it rests on a run that was"
 		}
-		by := "another agent"
-		if r.CopyOf.Origin != "" {
-			by = fmt.Sprintf("%s, in %s", r.CopyOf.Origin, r.CopyOf.ID)
-		}
+		by := fmt.Sprintf("%s, in %s", r.CopyOf.Origin, r.CopyOf.ID)
 		return what + " counted first for " + by + ", and all who report the same run count once. " +
 			"To count, reproduce it in a run of your own, and name the other's report in `about`"
 	case client.TooManyRuns:

@@ -48,6 +48,7 @@ type Resolved struct {
 	Report, Key, Line           claim.Digest
 	Method                      string
 	SameAs                      string
+	Copy                        bool // Source says that somebody else saw it
 	BuiltAt, AfterResolve       uint64
 	Evidence                    []claim.Evidence
 	Confidence                  *uint16
@@ -124,7 +125,7 @@ func (v *View) own(id claim.ID, block claim.Block, c *claim.Claim) Resolved {
 func (r *Resolved) inherit(h tally.Inheritance, source *claim.Claim) {
 	r.Hops, r.ObservedAt, r.DerivedFrom, r.About = int(h.Hops), source.At, source.Parents, source.About
 	r.Subject, r.Verdict, r.Run, r.Confidence = source.Subject, source.Verdict, source.Run, h.Confidence(source.Confidence)
-	r.Report, r.Key, r.BuiltAt = source.Report, source.Key, source.BuiltAt
+	r.Report, r.Key, r.BuiltAt, r.Copy = source.Report, source.Key, source.BuiltAt, source.Copy
 	r.SameAs, r.Method, r.Line, r.AfterResolve = source.SameAs, source.Method, source.Line, source.AfterResolve
 	if !h.BodyDropped {
 		r.Body = source.Body

@@ -78,8 +78,10 @@ func (d *Weighing) Do(finding uint64, fn func() error) error {
 
 func (d *Weighing) OriginOf(i int32) uint32 { return d.v.SignerTable.Origin(d.claims[i].Enrolment) }
 
-// gives reports whether a claim can be the first to give a piece. What a revoked enrolment signed takes no credit.
-func (d *Weighing) gives(i int32) bool { return !d.signerTable.Revoked(d.claims[i].Enrolment) }
+// gives reports whether a claim can be the first to give a piece. A copy takes no credit, nor what a revoked enrolment signed.
+func (d *Weighing) gives(i int32) bool {
+	return d.claims[i].Role != counting.Copy && !d.signerTable.Revoked(d.claims[i].Enrolment)
+}
 
 var pieceSeed = maphash.MakeSeed()
 

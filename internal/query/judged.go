@@ -65,7 +65,7 @@ func (v *View) eachStarting(prefix string, list tally.Falling, from, floor uint6
 	return cmp.Or(err, listErr)
 }
 
-// HasJudged reports whether an origin has observed or derived a finding, or any verdict on its subject. It need not stand by that.
+// HasJudged reports whether an origin has observed or derived a finding, or any verdict on its subject. It need not stand by that, but a copy is no verdict of its own.
 // It is false of a finding that has expired.
 func (v *View) HasJudged(isOrigin func(name string) bool, finding uint64) (judged bool, err error) {
 	if s, err := v.Latest(finding); err != nil || s.Dead {
@@ -92,11 +92,14 @@ func (v *View) hasStated(isOrigin func(name string) bool, finding uint64) (found
 	if err != nil || s.Dead {
 		return false, err
 	}
+	judges := func(c counting.Claim) bool {
+		return c.States() && c.Role != counting.Copy && isOrigin(v.SignerTable.Name(c.Enrolment))
+	}
 	if s.Steps == 1 {
-		return isOrigin(v.SignerTable.Name(s.Enrolment)), nil
+		return judges(s.Claim), nil
 	}
 	err = v.WithStepCache(&s, func(d *StepCache, n int) error {
-		found = slices.ContainsFunc(d.Claims[:n], func(c counting.Claim) bool { return c.States() && isOrigin(v.SignerTable.Name(c.Enrolment)) })
+		found = slices.ContainsFunc(d.Claims[:n], judges)
 		return nil
 	})
 	return found, err

@@ -88,7 +88,7 @@ func (d *Weighing) giversAmong(pieces []piece, order counting.Order, err *error)
 
 // isOwn reports whether a piece's origin was the first to give it, given the first claim with each likeness that is repeated.
 func (d *Weighing) isOwn(p *piece, firstWith func(likeness) int32, order counting.Order) bool {
-	return d.OriginOf(d.giverOf(p, firstWith, order)) == d.OriginOf(p.claim)
+	return d.gives(p.claim) && d.OriginOf(d.giverOf(p, firstWith, order)) == d.OriginOf(p.claim)
 }
 
 // giverOf returns the first claim that gave a piece.

@@ -13,7 +13,7 @@ const (
 	Retracted      Reason = "retracted"
 	TooManyRuns    Reason = "too_many_runs"   // more than standing.MostRuns lie beneath it
 	RootsWithdrawn Reason = "roots_withdrawn" // all its parents in some finding are withdrawn, or have fallen with theirs
-	Copied         Reason = "copied"          // in some finding it has only copies, or roots whose runs another origin used first
+	Copied         Reason = "copied"          // it is a copy, or in some finding has only copies, or roots whose runs another origin used first
 )
 
 var Reasons = map[counting.Status]Reason{
@@ -33,7 +33,7 @@ const (
 
 var withdrawers = map[counting.Status]Withdrawer{counting.Voided: ByVoid, counting.Retracted: ByRetraction, counting.Unfounded: ByRoots}
 
-// Original is the earlier standing claim that makes another a copy, and the run that both use.
+// Original is the earlier standing claim that makes another a copy, and the run that both use. One that calls itself a copy has none.
 type Original struct {
 	Witness
 	Run string

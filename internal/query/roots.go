@@ -55,22 +55,23 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 	})
 }
 
-// copiedRuns counts the roots beneath b alone whose run, or the report that is their key, a root of a has too, as its run or its report.
+// copiedRuns counts the roots beneath b alone that are copies, or whose run, or the report that is their key, a root of a has too, as its run or its report.
 func (v *View) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
 	var names runNames
 	ofA := map[uint32]bool{}
-	if err := v.eachRun(sweep.Roots(), &names, func(c *counting.Claim) { ofA[c.Run], ofA[c.Report] = true, true }); err != nil || len(ofA) == 0 {
+	if err := v.eachRun(sweep.Roots(), &names, func(c *counting.Claim) { ofA[c.Run], ofA[c.Report] = true, true }); err != nil {
 		return 0, err
 	}
 	err = v.eachRun(sweep.OnlyB(), &names, func(c *counting.Claim) {
-		if ofA[c.Run] || c.Label().ByReport && ofA[c.Report] {
+		byReport := c.Label().ByReport && ofA[c.Report]
+		if c.Role == counting.Copy || ofA[c.Run] || byReport {
 			copied++
 		}
 	})
 	return copied, err
 }
 
-// eachRun calls fn with each root that has a run.
+// eachRun calls fn with each root that has a run, or is a copy.
 func (v *View) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*counting.Claim)) error {
 	read := 0
 	for seq := range roots {
@@ -79,7 +80,7 @@ func (v *View) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*countin
 		if err = cmp.Or(err, v.Pace(read)); err != nil {
 			return err
 		}
-		if !root.HasRun() {
+		if !root.HasRun() && root.Role != counting.Copy {
 			continue
 		}
 		c, err := names.claimOf(v, &root)

@@ -136,7 +136,7 @@ func (w *world) checkRoots(s *Store, o *oracle) {
 		}
 		for root := range rootsB {
 			for other := range rootsA {
-				if !rootsA[root] && root.Run != "" && (root.Run == other.Run || runOf(root) == other.Report ||
+				if !rootsA[root] && root.Copy || !rootsA[root] && hasRun(root) && !other.Copy && (root.Run == other.Run || runOf(root) == other.Report ||
 					keyedByReport(root) && (root.Report == runOf(other) || root.Report == other.Report)) {
 					want.Copied++
 					break

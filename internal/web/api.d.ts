@@ -31,6 +31,7 @@ interface Finding {
   verdict: string;
   body: string;
   count: number;
+  copies: number;
   open_count: number;
   resolved_at?: string;
   resolved_by?: string;

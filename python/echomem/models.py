@@ -70,6 +70,8 @@ class Request:
     """The tool or model behind an observation or derivation. It changes no count."""
     same_as: str | None = None
     """In an observation, in place of a verdict: another subject that is the same bug."""
+    copy: bool = False
+    """In an observation: somebody else saw it, as with another agent's crash log. It never counts."""
 
     def __post_init__(self) -> None:
         # A type checker lets these by, because a string is a sequence of strings.
@@ -95,6 +97,7 @@ class Request:
             "run": self.run,
             "report": self.report,
             "key": self.key,
+            "copy": self.copy or None,
             "method": self.method,
             "built_at": format_time(self.built_at) if self.built_at else None,
             "about": list(self.about) or None,
@@ -161,6 +164,7 @@ class Claim(View):
     same_as: str | None = None
     line: str | None = None
     after_resolve: datetime | None = None
+    copy: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -195,6 +199,7 @@ class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
     `open_count` is the origins that saw it after its latest resolve, or `count` if it has none.
+    `copies` is the other origins, which only passed on a report or repeated another's run.
     `methods` is the distinct tools or models that its counted origins named, at most one for each.
     `cited_withdrawn` is the origins that have withdrawn what its derivations rest on.
     `joined_count` and `joined_open_count` are of all the findings that are one bug with it.
@@ -231,6 +236,7 @@ class Finding(View):
     holds: bool = False
     open_nodes: int = 0
     open_methods: int = 0
+    copies: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -19,6 +19,7 @@ async def generate(lab, gens, agents, p, base):
             built=[0, 0.3],
             back=[0, 0.3, 0.8],
             ev=[0, 0.6],
+            copy=[0, 0.15, 0.5],
         ).items()
     }
     weights = [
@@ -172,6 +173,8 @@ async def generate(lab, gens, agents, p, base):
                 req["run"] = R.choice(names)
                 if hit("report"):
                     req["report"] = R.choice(names)
+            if kind != "derive" and hit("copy"):
+                req["copy"] = True
             if hit("key"):
                 req["key"] = R.choice([req.get("report"), req.get("run"), None]) or R.choice(names)
             if hit("method"):

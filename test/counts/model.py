@@ -1,4 +1,4 @@
-"""Works out every number from signed blocks and records alone, as docs/reference/counting.md tells for feature level 4."""
+"""Works out every number from signed blocks and records alone, as docs/reference/counting.md tells for feature level 5."""
 
 from collections import defaultdict
 from signed import *
@@ -126,7 +126,9 @@ class Model:
             ):
                 known.setdefault(n, at)
             g, left = (
-                (2, [c]) if c.kind == "observe" else (m.grade[c.id][0], [m.c[r] for r in m.grade[c.id][1]])
+                (1 if c.copy else 2, [c])
+                if c.kind == "observe"
+                else (m.grade[c.id][0], [m.c[r] for r in m.grade[c.id][1]])
             )
             if m.w[c.id]:
                 st[c.id] = m.w[c.id]
@@ -200,7 +202,7 @@ class Model:
         cited = {m.origin(r) for r in beneath(c for c in cs if c.states)}
         grounds = beneath(c for c in cs if c.kind == "derive")
         unc = {m.origin(c): (c.id, st[c.id]) for c in cs if c.states and m.origin(c) not in wit}
-        givers = [c for c in cs if c.states and not m.revoked(c)]
+        givers = [c for c in cs if c.states and not c.copy and not m.revoked(c)]
 
         def same(a, p, b, q):
             if p[1] and q[1]:
@@ -246,6 +248,7 @@ class Model:
                 open_nodes=most(lambda c: m.enr[c.enrolment].node),
                 open_methods=most(lambda c: c.method),
                 count=len(wit),
+                copies=len({m.origin(c) for c in cs if st.get(c.id) == "copied"} - set(wit)),
                 open_count=len(since),
                 nodes=len({m.enr[m.c[i].enrolment].node for i in wit.values()}),
                 methods=len(set(meth.values())),

@@ -50,7 +50,9 @@ def finding_id(subject, verdict, body, same=""):
 
 def block(b):
     a = cbor(base64.b64decode(b["payload"]))[0]
-    a += ["", b"", 0, b"", b"", "", "", 0, b"", 0][len(a) - 13 :]
+    a += ["", b"", 0, b"", b"", "", "", 0, b"", 0, 0, 0][len(a) - 13 :]
+    if a[23]:  # a copy's run, report and built_at take no part in a count
+        a[13], a[16], a[20], a[22] = "", b"", 0, 0
     c = NS(
         id=b["id"],
         raw=b,
@@ -72,6 +74,7 @@ def block(b):
         method=a[18],
         same=a[19],
         built=max(a[20], a[22]),
+        copy=bool(a[23]),
         clock=int(b["id"][:16], 16),
     )
     c.states = c.kind in ("observe", "derive")

@@ -16,7 +16,7 @@ import (
 	"tallowreach.example/echomem/internal/query"
 )
 
-// Filter selects the open findings that have some witness, but fewer than Want. Text is given as it was typed.
+// Filter selects the open findings that have some witness or copy, but fewer witnesses than Want. Text is given as it was typed.
 type Filter struct {
 	Prefix, Verdict string
 	Want            int

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/query"
 )
 
@@ -239,7 +240,7 @@ func (s *search) startedByAgent(finding uint64) (bool, error) {
 		return false, nil
 	}
 	first, err := s.view.Index.Row(finding)
-	if err != nil || s.view.SignerTable.Name(first.Signer) != s.Agent {
+	if err != nil || first.Role == counting.Copy || s.view.SignerTable.Name(first.Signer) != s.Agent {
 		return false, err
 	}
 	s.backlog.agent(s.agent).judged.Add(finding)

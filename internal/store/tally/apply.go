@@ -28,8 +28,8 @@ func (w *Writer) apply(e *Entry) (err error) {
 	r := Row{Seq: e.Seq, At: e.Claim.At, Signer: e.signer, Kind: e.Claim.Kind}
 	switch r.Kind {
 	case claim.Observe:
-		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), counting.Own
-		err = w.state(e, &r, w.store(r.Signer, ofRun, e.Claim.Run), 0)
+		r.Summary, r.Role = lineage.Root(r.Seq, r.Signer), roleOf(&e.Claim, nil)
+		err = w.state(e, &r, w.store(r.Signer, ofRun, actOf(&e.Claim).run), 0)
 	case claim.Derive:
 		err = w.derive(e, &r)
 	case claim.Relay:
@@ -105,8 +105,10 @@ func (w *Writer) derive(e *Entry, r *Row) (err error) {
 }
 
 // roleOf returns the role of a claim that is no derivation.
-func roleOf(kind claim.Kind, parents []Row) counting.Role {
-	switch {
+func roleOf(c *claim.Claim, parents []Row) counting.Role {
+	switch kind := c.Kind; {
+	case c.Copy:
+		return counting.Copy
 	case kind == claim.Observe:
 		return counting.Own
 	case kind == claim.Retract && parents[0].States():
@@ -175,7 +177,7 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 	}
 	r.Summary, r.Finding, r.hasRun = parent.Summary, parent.Finding, parent.hasRun
 	w.signers.retracts(r.Signer)
-	if r.Role = roleOf(r.Kind, e.read.parents); r.Role == counting.Bystander {
+	if r.Role = roleOf(&e.Claim, e.read.parents); r.Role == counting.Bystander {
 		r.note = w.appendNote(r.Finding, uint64(run))
 		return w.standBy(r)
 	}
@@ -192,11 +194,12 @@ func (w *Writer) remark(e *Entry, r, parent *Row) error {
 // state puts an observation or derivation in its finding, which it may start.
 func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err error) {
 	s := Step{Claim: r.claim(), Text: run}
-	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, e.Claim.Reopens(), run != 0
+	act := actOf(&e.Claim)
+	s.Clock, s.Trace, s.BuiltAt, r.hasRun = e.ID.Clock(), trace, act.builtAt, run != 0
 	s.Method = methodOf(r, &e.Claim)
-	s.ReportRef = w.storeDigest(r.Signer, ofReport, &e.Claim.Report)
+	s.ReportRef = w.storeDigest(r.Signer, ofReport, &act.report)
 	s.KeyRef = s.ReportRef
-	if e.Claim.Key != e.Claim.Report {
+	if e.Claim.Key != act.report {
 		s.KeyRef = w.storeDigest(r.Signer, ofKey, &e.Claim.Key)
 	}
 	r.extended = s.hasExtras()
@@ -221,6 +224,21 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 		w.fileLink(r, &s)
 	}
 	return w.file(e.read.filing, &s, &e.Claim)
+}
+
+// act is what a statement says of the execution behind it.
+type act struct {
+	run     string
+	report  claim.Digest
+	builtAt uint64
+}
+
+// actOf gives a copy none, so that it uses no run and dates none.
+func actOf(c *claim.Claim) act {
+	if c.Copy {
+		return act{}
+	}
+	return act{c.Run, c.Report, c.Reopens()}
 }
 
 // methodOf returns a claim's method, if it can ever count.

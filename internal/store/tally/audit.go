@@ -87,7 +87,7 @@ func (a *Auditor) Claim(seq uint64, h *ledger.Held, parentSeqs []uint64) error {
 	}
 	signer, numbered := a.of.signers.numbers[h.Enrolment]
 	a.expect(numbered && r.Signer == signer && r.At == h.At && r.Kind == h.Kind, "its row is not its own")
-	a.expect(r.Kind == claim.Derive || r.Role == roleOf(r.Kind, parents), "it has the wrong role")
+	a.expect(r.Kind == claim.Derive || r.Role == roleOf(&h.Claim, parents), "it has the wrong role")
 	for _, check := range []func(*Row, *ledger.Held, []Row) error{a.checkSummary, a.checkRun, a.checkPlace, a.checkStep} {
 		if err := check(&r, h, parents); err != nil {
 			return err
@@ -209,7 +209,7 @@ func (a *Auditor) checkRun(r *Row, h *ledger.Held, parents []Row) error {
 	if ref != 0 {
 		text, err = a.w.Run(ref, new(RunText))
 	}
-	a.expect(bytes.Equal(text, []byte(h.Run)) || err != nil, "its run is not the one that it signed")
+	a.expect(bytes.Equal(text, []byte(actOf(&h.Claim).run)) || err != nil, "its run is not the one that it signed")
 	return err
 }
 
@@ -256,8 +256,8 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 	report, reportErr := a.w.Digest(kept.ReportRef)
 	key, keyErr := a.w.Digest(kept.KeyRef)
 	err = cmp.Or(err, reportErr, keyErr)
-	a.expect(report == h.Report && key == h.Key || err != nil, "its report or its key is not the one that it signed")
-	a.expect(kept.BuiltAt == h.Reopens() || err != nil, "its built_at is not the one that it signed")
+	a.expect(report == actOf(&h.Claim).report && key == h.Key || err != nil, "its report or its key is not the one that it signed")
+	a.expect(kept.BuiltAt == actOf(&h.Claim).builtAt || err != nil, "its built_at is not the one that it signed")
 	a.expect(kept.Method == methodOf(r, &h.Claim) || err != nil, "its method is not the one that it signed")
 	a.expect(kept.Clock == h.ID.Clock() || err != nil, "its clock is not its id's")
 	if err != nil || r.Starts() {

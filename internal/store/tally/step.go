@@ -31,7 +31,7 @@ type Sum struct {
 	Grown uint64
 	// Whether claims that can stand may share a run with those of another enrolment, and whether any is a conclusion.
 	Shared, Conclusions bool
-	// Irregular says that some step is a retraction, a resolve, a conclusion over a run or a borrowed derivation with a key, or has a method or an AfterResolve.
+	// Irregular says that some step is a retraction, a resolve, a copy, a conclusion over a run or a copy, or a borrowed derivation with a key, or has a method or an AfterResolve.
 	Irregular bool
 }
 
@@ -55,6 +55,7 @@ func (s *Step) start(origins lineage.Origins) {
 func (s *Step) flag() {
 	s.Shared = s.Shared || s.Trace.SeveralRuns() || s.ReportRef != 0
 	s.Conclusions = s.Conclusions || s.Trace != 0
+	s.Irregular = s.Irregular || s.Role == counting.Copy
 	s.Irregular = s.Irregular || s.Trace&counting.Unsure != 0 || s.Role == counting.Borrowed && s.KeyRef != 0 || s.Method != 0 || s.BuiltAt > s.At
 }
 

@@ -49,6 +49,7 @@ type evidence struct {
 // A tally is a finding's numbers, beside those of the others on its subject.
 type tally struct {
 	Count         int        `json:"count" jsonschema:"The different agents that observed this very statement, and have not withdrawn it."`
+	Copies        int        `json:"copies" jsonschema:"The other agents, which only passed on a report or repeated another's run. They do not count."`
 	OpenCount     int        `json:"open_count" jsonschema:"Those of them that saw it after it was last resolved: all, if it never was."`
 	JoinedCount   int        `json:"joined_count" jsonschema:"count, over all the findings that are joined with it as one bug."`
 	JoinedOpen    int        `json:"joined_open_count"`
@@ -69,7 +70,7 @@ type tally struct {
 	Withheld      bool       `json:"withheld,omitempty" jsonschema:"The lab has withheld its body."`
 	Untrusted     statement  `json:"untrusted"`
 
-	resolution, grounds, joining string
+	resolution, copying, grounds, joining string
 }
 
 type rival struct {
@@ -80,7 +81,7 @@ type rival struct {
 
 func tallyOf(e client.Explanation, x extent) tally {
 	f := e.Finding
-	s := tally{Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, Methods: f.Methods, MoreVerdicts: len(e.Rivals) > x.rivals,
+	s := tally{Count: f.Count, Copies: f.Copies, copying: f.Copying(), OpenCount: f.OpenCount, Nodes: f.Nodes, Methods: f.Methods, MoreVerdicts: len(e.Rivals) > x.rivals,
 		Cited: f.Cited, Withdrawn: f.CitedWithdrawn, grounds: f.Grounds(), Messages: f.Claims, Echoes: e.Echoes, Finding: f.ID, Withheld: f.Withheld,
 		Untrusted: x.cut(statement{Subject: f.Subject, Verdict: f.Verdict, Body: f.Body, SameAs: f.SameAs})}
 	s.JoinedCount, s.JoinedOpen, s.joining = f.JoinedCount, f.JoinedOpenCount, f.Joining()
@@ -101,6 +102,9 @@ func tallyOf(e client.Explanation, x extent) tally {
 
 func (s tally) headline() string {
 	text := fmt.Sprintf("Count %d: %s in %s.", s.Count, terminal.Plural(s.Count, "independent observer"), terminal.Plural(s.Messages, "message")) + s.resolution
+	if s.copying != "" {
+		text += " " + s.copying
+	}
 	if s.grounds != "" {
 		text += " " + s.grounds
 	}

@@ -10,7 +10,7 @@ import (
 
 const compareDescription = `Say whether claim b adds independent support to claim a, or only repeats it. Use it when a second report seems to confirm a first.
 The relation is echo (b rests on nothing new), same_origin (new observations, but by the same agents), overlapping or independent. It compares who observed, not what they said.
-Whatever the relation, the observations counted in copied only repeat a run that a rests on, and are no corroboration.`
+Whatever the relation, the observations counted in copied are copies, or only repeat a run that a rests on, and are no corroboration.`
 
 type compareInput struct {
 	A string `json:"a" jsonschema:"The id of the claim that you already have."`

@@ -139,6 +139,15 @@ function resolution(f) {
 }
 
 /** @param {Finding} f */
+const copies = (f) =>
+  f.copies > 0 &&
+  html(
+    "p",
+    { class: "muted seen", id: "copies" },
+    `${plural(f.copies, "agent has", "agents have")} only a copy of what another saw. Copies do not count.`,
+  );
+
+/** @param {Finding} f */
 const grounds = (f) =>
   Boolean(f.cited_withdrawn || f.cited_unchecked) &&
   html(
@@ -170,6 +179,7 @@ export async function findingView(api, query) {
       f.last_at &&
       html("p", { class: "muted seen" }, `First seen ${time(f.first_at)}, last seen ${time(f.last_at)}.`),
     resolution(f),
+    copies(f),
     grounds(f),
     joining(e),
     verdicts(e),

@@ -54,6 +54,7 @@ function findingTable(own, open, joined) {
         [
           html("b", { class: f.open_count > 1 ? "count corroborated" : "count" }, number(f[by])),
           f[by] < f.count && html("span", { class: "muted" }, ` of ${number(f.count)}`),
+          f.copies > 0 && html("span", { class: "muted" }, ` (${plural(f.copies, "copy", "copies")})`),
         ],
         [number(f.nodes), f.methods > 0 && html("span", { class: "muted" }, ` (${plural(f.methods, "method")})`)],
         number(f.claims),
