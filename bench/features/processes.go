@@ -42,7 +42,7 @@ func commandArgs(feature string, in input) []string {
 	case "derive":
 		return append(args, in.Subject, verdict, "--from", in.A+","+in.B)
 	case "batch":
-		return []string{"import", "-"}
+		return []string{"import", "-", "--mine"}
 	case "relay", "show":
 		return append(args, in.A)
 	case "findings":

@@ -49,7 +49,7 @@ func TestEveryWayToPublishTakesTheNodesClock(t *testing.T) {
 			return err
 		},
 		"command": command("", "observe", "command", "v"),
-		"import":  command(`{"kind":"observe","subject":"import","verdict":"v"}`+"\n", "import", "-"),
+		"import":  command(`{"kind":"observe","subject":"import","verdict":"v"}`+"\n", "import", "-", "--mine"),
 	} {
 		began := time.Now()
 		must(t, publish())

@@ -54,7 +54,7 @@ exit 1
 	node, dir := startMCPLab(t, 1)[0], t.TempDir()
 	verifier := agentCommand(t, node, 1, dir, "env", "PYTHONPATH="+python, "python3", "-B", python+"/examples/verifier.py", "p", "./fuzz")
 	must(t, verifier.Start())
-	const find = `echo "$0" >fuzz; chmod +x fuzz; echo boom >crash; ./fuzz crash 2>&1 | echomem import - --project p --attach crash`
+	const find = `echo "$0" >fuzz; chmod +x fuzz; echo boom >crash; ./fuzz crash 2>&1 | echomem import - --mine --project p --attach crash`
 	must(t, agentCommand(t, node, 0, dir, "sh", "-c", find, program).Run())
 	ctx, cancel := context.WithTimeout(t.Context(), 5*scriptWait)
 	defer cancel()

@@ -30,12 +30,12 @@ func TestMCPReportsACrashThatAnotherAgentFetchesAndVerifies(t *testing.T) {
 	ann, bob, cat := connectAgent(t, node, 0, "--files", dir), connectAgent(t, node, 1, "--files", dir), connectAgent(t, node, 2, "--files", dir)
 
 	for _, path := range []string{secret, "../secret", "link", ".env", "absent"} {
-		ann.refused("report", object{"file": "ann.log", "project": "p", "attach": []string{path}}, "attach[0]: ")
-		ann.refused("report", object{"file": path, "project": "p"}, "file: ")
+		ann.refused("report", object{"mine": true, "file": "ann.log", "project": "p", "attach": []string{path}}, "attach[0]: ")
+		ann.refused("report", object{"mine": true, "file": path, "project": "p"}, "file: ")
 	}
-	ann.refused("report", object{"file": "ann.log", "project": "p", "attach": []string{"large"}}, "give its URI")
-	ann.refused("report", object{"file": "lines"}, "neither a SARIF report")
-	first := dig(ann.call("report", object{"file": "ann.log", "project": "p", "attach": []string{"crash"}, "method": "asan"}, "Count 1: 1 independent observer in 1 message"), "claims", 0)
+	ann.refused("report", object{"mine": true, "file": "ann.log", "project": "p", "attach": []string{"large"}}, "give its URI")
+	ann.refused("report", object{"mine": true, "file": "lines"}, "neither a SARIF report")
+	first := dig(ann.call("report", object{"mine": true, "file": "ann.log", "project": "p", "attach": []string{"crash"}, "method": "asan"}, "Count 1: 1 independent observer in 1 message"), "claims", 0)
 	finding := dig(first, "finding")
 
 	for _, out := range []string{filepath.Dir(secret), "..", ".git/hooks", ""} {
@@ -45,8 +45,11 @@ func TestMCPReportsACrashThatAnotherAgentFetchesAndVerifies(t *testing.T) {
 	if got, err := os.ReadFile(path); string(got) != input || path != filepath.Join(dir, "inputs", "crash") {
 		t.Fatalf("%s has %d bytes: %v", path, len(got), err)
 	}
-	bob.call("report", object{"file": "ann.log", "project": "p"}, "Count 1", "does not stand")
-	bob.call("report", object{"file": "bob.log", "project": "p", "attach": []string{path}, "method": "asan"}, "Count 2")
+	bob.refused("report", object{"file": "ann.log", "project": "p"}, "say who ran the tool", "copy")
+	bob.refused("report", object{"mine": true, "copy": true, "file": "ann.log", "project": "p"}, "neither mine nor run")
+	bob.call("report", object{"copy": true, "file": "ann.log", "project": "p", "built_at": ""}, "Count 1", "only a copy", "does not stand")
+	bob.refused("report", object{"mine": true, "file": "ann.log", "project": "p"}, "added nothing", "--run")
+	bob.call("report", object{"mine": true, "file": "bob.log", "project": "p", "attach": []string{path}, "method": "asan"}, "Count 2")
 
 	cat.refused("observe", object{"finding": finding, "evidence": []object{}, "attach": []string{path}}, "already gave all of this evidence")
 	cat.call("observe", object{"finding": finding, "evidence": []object{{"uri": "run/3"}}, "attach": append(many, path), "method": "gdb"}, "Count 3")

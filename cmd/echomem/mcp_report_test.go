@@ -11,7 +11,7 @@ func TestAReportThatIsRepeatedIsOneClaim(t *testing.T) {
 	node := startMCPLab(t, 1)[0]
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, "log"), []byte("==7==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x51 in main a.c:3\n"), 0o600))
-	ann, call := connectAgent(t, node, 0, "--files", dir), object{"file": "log", "project": "p"}
+	ann, call := connectAgent(t, node, 0, "--files", dir), object{"mine": true, "file": "log", "project": "p"}
 	first := dig(ann.call("report", call, "Count 1", "in 1 message"), "claims", 0, "id")
 	if again := dig(ann.call("report", call, "Count 1", "in 1 message"), "claims", 0, "id"); again != first {
 		t.Errorf("it gave %v, and then %v", first, again)

@@ -41,6 +41,7 @@ func TestScripts(t *testing.T) {
 		Dir:                 "testdata/script",
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
+			env.Setenv("ECHOMEM_IMPORT_AS", "mine") // import-author.txtar goes without
 			env.Values["lab"] = &scriptLab{running: map[string]*cluster.Process{}}
 			return nil
 		},

@@ -50,6 +50,21 @@ func draftOf(data []byte, now time.Time) publish.Draft {
 	return d
 }
 
+// CheckRequest refuses a request that any node would, whatever it holds.
+func CheckRequest(data []byte, now time.Time) error {
+	d := draftOf(data, now)
+	if d.Err == nil && d.Finding != nil && d.Kind == claim.Resolve { // what the finding would give has a stand-in
+		d.Parents = []claim.ID{claim.MakeID(1, *d.Finding)}
+	} else if d.Err == nil && d.Finding != nil {
+		d.Subject, d.Verdict = "subject", "verdict"
+	}
+	if d.Err == nil {
+		d.ByOwnTime = d.Kind == claim.Retract
+		_, _, d.Err = claim.Seal(d.Claim, nil)
+	}
+	return d.Err
+}
+
 // parse reads JSON into r, and turns it into an unsigned claim. It checks what
 // only the request shows; claim.Seal checks the rest.
 func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {

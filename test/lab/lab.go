@@ -158,7 +158,7 @@ func (l *Lab) Command(as httpapi.Client, args ...string) *exec.Cmd {
 
 func (l *Lab) command(ctx context.Context, as httpapi.Client, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, l.Binary, args...)
-	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token)
+	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token, "ECHOMEM_IMPORT_AS=mine")
 	return cmd
 }
 

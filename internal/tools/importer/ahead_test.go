@@ -46,7 +46,7 @@ func TestReadingAheadNeitherStopsAnImportNorDatesIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer func() { _ = file.Close() }()
-		source, err := Open(path, badFile{file}, Options{})
+		source, err := Open(path, badFile{file}, Options{Author: Mine})
 		if err != nil {
 			t.Fatal(err)
 		}

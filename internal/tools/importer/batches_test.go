@@ -57,7 +57,7 @@ func TestAnItemThatIsRefusedForNowIsNoBadInput(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			const line = `{"kind":"observe","subject":%q,"verdict":"v"}` + "\n"
-			source, err := Open("-", strings.NewReader(fmt.Sprintf(line+line+line, "a", "hiccup", "b")), Options{})
+			source, err := Open("-", strings.NewReader(fmt.Sprintf(line+line+line, "a", "hiccup", "b")), Options{Author: Mine})
 			if err != nil {
 				t.Fatal(err)
 			}

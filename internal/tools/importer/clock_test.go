@@ -48,7 +48,7 @@ func TestAnImportDatesEveryFileByItsOwnStart(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { _ = file.Close() })
-		source, err := Open(path, file, Options{Project: f.project})
+		source, err := Open(path, file, Options{Author: Mine, Project: f.project})
 		if err == nil {
 			err = im.Publish(t.Context(), client.New(node.URL, "token"), source)
 		}
@@ -83,7 +83,7 @@ func TestAPipeAndAVeryLongImportAreDatedAsTheyGo(t *testing.T) {
 }
 
 func TestALogFromAPipeIsDatedAsItIsRead(t *testing.T) {
-	source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
+	source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Author: Mine, Project: "p"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -120,7 +120,7 @@ func TestAPipedReportThatIsThereAtOnceIsDatedAsAFile(t *testing.T) {
 			node := &datingNode{resolved: time.Now().Add(c.resolved)}
 			im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
 			for range 2 {
-				source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Project: "p"})
+				source, err := Open("-", strings.NewReader("sum.c:3:30: runtime error: division by zero\n"), Options{Author: Mine, Project: "p"})
 				if err == nil {
 					err = im.Publish(t.Context(), client.New("http://node.invalid", "token", client.HTTPClient(&http.Client{Transport: node})), source)
 				}

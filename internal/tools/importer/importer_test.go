@@ -22,7 +22,7 @@ const (
 )
 
 func list(text string) (requests []string, summary Summary, err error) {
-	source, err := Open("-", strings.NewReader(text), Options{})
+	source, err := Open("-", strings.NewReader(text), Options{Author: Mine})
 	if err != nil {
 		return nil, summary, err
 	}
@@ -91,13 +91,13 @@ func TestAFileIsNotReadAsAnotherKind(t *testing.T) {
 	if got, _, err := list(quoting); err != nil || len(got) != 1 || got[0] != quoting {
 		t.Errorf("a request that quotes a sanitizer: got %q, %v", got, err)
 	}
-	for _, options := range []Options{{Project: "p"}, {Run: "r"}, {Roots: []string{"/"}}, {Suppressed: true}} {
+	for _, options := range []Options{{Project: "p"}, {Method: "m"}, {Roots: []string{"/"}}, {Suppressed: true}} {
 		if _, err := Open("-", strings.NewReader(quoting), options); err == nil || !strings.Contains(err.Error(), "JSON Lines") {
 			t.Errorf("JSON Lines with %+v: %v", options, err)
 		}
 	}
 	late := strings.Repeat(`{"step":1}`+"\n\x00\xff\n", 20_000) + "a.c:1:2: runtime error: division by zero\n"
-	if source, err := Open("-", strings.NewReader(late), Options{Project: "p"}); err != nil || source.Format != Sanitizer || source.Total != 1 {
+	if source, err := Open("-", strings.NewReader(late), Options{Author: Mine, Project: "p"}); err != nil || source.Format != Sanitizer || source.Total != 1 {
 		t.Errorf("a report after much output: got %+v, %v", source, err)
 	}
 }
@@ -123,7 +123,7 @@ func TestAByteLimitIsWaitedOut(t *testing.T) {
 		_, _ = io.WriteString(w, `{"results":[{"status":"stored"}]}`)
 	}))
 	defer node.Close()
-	source, err := Open("-", strings.NewReader(request), Options{})
+	source, err := Open("-", strings.NewReader(request), Options{Author: Mine})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -149,7 +149,7 @@ func TestAFailedImportCountsWhatWasAnswered(t *testing.T) {
 		_, _ = io.WriteString(w, `{"results":[`+strings.Repeat(`{"status":"stored"},`, client.MaxBatch-1)+`{"status":"stored"}]}`)
 	}))
 	defer node.Close()
-	source, err := Open("-", strings.NewReader(strings.Repeat(request+"\n", 2*client.MaxBatch+1)), Options{})
+	source, err := Open("-", strings.NewReader(strings.Repeat(request+"\n", 2*client.MaxBatch+1)), Options{Author: Mine})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -24,9 +24,9 @@ type madeClaims struct {
 type madeByName map[claim.Digest][]*madeClaim
 
 type madeClaim struct {
-	at, accepted              time.Time
-	finding                   claim.FindingID
-	keyed, hasLine, withdrawn bool
+	at, accepted                      time.Time
+	finding                           claim.FindingID
+	keyed, hasRun, hasLine, withdrawn bool
 	// followsResolve says that it has an after_resolve, which a node may be unable to give it again.
 	followsResolve bool
 	// taken says that a line has been matched with it by its likeness.
@@ -103,7 +103,7 @@ func (m *madeClaims) add(made madeByName, c client.Claim) {
 		names = append(names, likenessesOf(c)...)
 	}
 	finding, _ := claim.ParseFindingID(c.Finding) // a pending claim has none
-	kept := &madeClaim{c.At, c.AcceptedAt, finding, c.Key != "", c.Line != "", c.Retracted && c.WithdrawnBy != client.ByRoots, !c.AfterResolve.IsZero(), false}
+	kept := &madeClaim{c.At, c.AcceptedAt, finding, c.Key != "", c.Run != "", c.Line != "", c.Retracted && c.WithdrawnBy != client.ByRoots, !c.AfterResolve.IsZero(), false}
 	for _, name := range names {
 		if !name.IsZero() {
 			made[name] = append(made[name], kept)

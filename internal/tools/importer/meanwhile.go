@@ -2,7 +2,6 @@ package importer
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -53,7 +52,6 @@ func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at t
 		return at, err
 	}
 	came, date := item.read, item.date
-	var rivals []string // the origins whose runs it would take
 	query := client.ClaimQuery{Finding: finding, Since: slices.MinFunc([]time.Time{item.read, item.date}, time.Time.Compare), Limit: client.MaxLimit}
 	for c, err := range m.node.AllClaims(ctx, query) {
 		switch {
@@ -63,14 +61,9 @@ func (m *meanwhile) place(ctx context.Context, item *Item, finding string) (at t
 		case c.Kind == client.Retract && c.Agent == m.agent && madeAfter(c, came, now),
 			c.Kind == client.Resolve && c.At.After(came) && c.At.Before(date):
 			return came, nil
-		case !item.named && len(item.fileRuns) > 1 && c.Agent != m.agent && standsOn(c, item.fileRuns) && !slices.Contains(rivals, c.Agent):
-			rivals = append(rivals, c.Agent)
 		}
 	}
-	for i := 0; i < len(rivals) && at.IsZero() && err == nil; i++ {
-		at, err = m.afterRival(ctx, item, finding, rivals[i])
-	}
-	return at, err
+	return at, nil
 }
 
 // madeAfter reports whether a claim is dated after a time, and was made after it too. Where the node does not know when it
@@ -80,27 +73,4 @@ func madeAfter(c client.Claim, then, now time.Time) bool {
 		return c.At.After(then) && !c.At.After(now)
 	}
 	return c.At.After(then) && c.AcceptedAt.After(then)
-}
-
-// afterRival returns a time at which a fault is a copy, if an origin has all its runs and was first with only some. The two would
-// otherwise both count. All runs keep one time, so of importers that do not see each other, one is still first with them all.
-func (m *meanwhile) afterRival(ctx context.Context, item *Item, finding, rival string) (time.Time, error) {
-	first := map[string]time.Time{} // by run
-	for c, err := range m.node.AllClaims(ctx, client.ClaimQuery{Finding: finding, Agent: rival, Limit: client.MaxLimit}) {
-		if err != nil {
-			return time.Time{}, err
-		}
-		if at, held := first[c.Run]; standsOn(c, item.fileRuns) && (!held || c.At.Before(at)) {
-			first[c.Run] = c.At
-		}
-	}
-	times := slices.SortedFunc(maps.Values(first), time.Time.Compare)
-	if len(times) < len(item.fileRuns) || times[0].After(item.date) || times[len(times)-1].Before(item.date) {
-		return time.Time{}, nil
-	}
-	return times[len(times)-1].Add(time.Microsecond), nil
-}
-
-func standsOn(c client.Claim, runs []string) bool {
-	return c.Kind == client.Observe && !fails(c) && slices.Contains(runs, c.Run)
 }

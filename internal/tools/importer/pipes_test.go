@@ -55,7 +55,7 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (n *listingNode) take(t *testing.T, agent, project string, file io.Reader) {
 	t.Helper()
-	source, err := Open("-", file, Options{Project: project})
+	source, err := Open("-", file, Options{Author: Mine, Project: project})
 	if err == nil {
 		im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
 		err = im.Publish(t.Context(), client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n})), source)
@@ -213,7 +213,7 @@ func TestPipedLinesArePublishedWhileThePipeIsOpen(t *testing.T) {
 			}
 			_ = in.Close()
 		}()
-		source, err := Open("-", out, Options{})
+		source, err := Open("-", out, Options{Author: Mine})
 		if err == nil {
 			im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, OnClaim: func(Receipt) { published.Add(1) }}
 			err = im.Publish(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: &listingNode{}})), source)

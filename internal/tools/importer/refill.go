@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -9,21 +10,31 @@ import (
 	"tallowreach.example/echomem/internal/pause"
 )
 
-const whyAwaited = "this file is older than the node's start, and the node has yet to catch up and learn whether it was imported before; if it was not, touch it"
+// The absence of a file's claims makes it new only if the node would hold them. It may not while it refills, nor once a total has dropped them.
 
-// awaitRefill waits while the node may lack the claims of an earlier import of a file, since their absence would make its lines new.
-// A file that has changed since the node started has had no such import.
-func (k *keyer) awaitRefill(ctx context.Context, node *client.Client, changed time.Time) error {
-	for waited := time.Duration(0); ; waited += time.Second {
-		status, err := node.Status(ctx)
-		if err != nil {
-			return err
+const whyAwaited = "the node has yet to catch up and learn whether this file was imported before; if it was not, give --new"
+
+// learn asks the node who imports, and what may have expired.
+func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, error) {
+	status, err := node.Status(ctx)
+	if err != nil {
+		return status, err
+	}
+	k.agent, k.level, k.farHorizon = status.Agent, status.FeatureLevel, status.FarHorizon
+	for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
+		if horizon != nil && horizon.After(k.expired) {
+			k.expired = *horizon
 		}
-		k.agent, k.level = status.Agent, status.FeatureLevel
-		for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
-			if horizon != nil && horizon.After(k.expired) {
-				k.expired = *horizon
-			}
+	}
+	return status, nil
+}
+
+// awaitRefill waits while the node may lack the claims of an earlier import, unless the user says that there was none.
+func (k *keyer) awaitRefill(ctx context.Context, node *client.Client) error {
+	for waited := time.Duration(0); ; waited += time.Second {
+		status, err := k.learn(ctx, node)
+		if err != nil || k.isNew {
+			return err
 		}
 		if status.RefillingSince.IsZero() {
 			if k.refilling { // what it has accepted since the command began may be old
@@ -32,9 +43,6 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client, changed ti
 			return nil
 		}
 		k.refilling = true
-		if age := time.Since(changed); age >= 0 && age < status.LabTime.Sub(status.RefillingSince) {
-			return nil
-		}
 		if !k.mayWait(waited) {
 			return &client.Problem{Type: client.ProblemUndecided, Status: http.StatusServiceUnavailable, Detail: whyAwaited}
 		}
@@ -48,4 +56,24 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client, changed ti
 func (im *Import) mayAwaitRefill(waited time.Duration) bool {
 	im.OnWait(whyAwaited)
 	return !im.Impatient || waited < client.DefaultRetryFor
+}
+
+// refuseForgotten refuses a file that is so old that a total may have dropped the claims of its import, and what withdrew them.
+func (k *keyer) refuseForgotten(ctx context.Context, node *client.Client, source *Source) error {
+	neverCounts := source.author == Copy && source.Format != JSONLines
+	if k.isNew || neverCounts || source.changed.IsZero() {
+		return nil
+	}
+	err := k.learnAgent(ctx, node)
+	var ahead time.Duration
+	if err == nil && k.farHorizon != nil {
+		ahead, err = node.ClockAhead(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w at its start: %w", ErrStopped, err)
+	} else if k.farHorizon == nil || !source.changed.Add(-ahead).Before(*k.farHorizon) {
+		return nil
+	}
+	return fmt.Errorf("it was last changed before the lab's far horizon, %s, so the lab may have forgotten an import of it; if there was none, give --new",
+		k.farHorizon.UTC().Format(time.RFC3339))
 }

@@ -9,7 +9,7 @@ import (
 
 func TestEvidenceIsReadOnceItsLogHasEnded(t *testing.T) {
 	log := strings.NewReader("==7==ERROR: AddressSanitizer: SEGV on 0x0\n#0 0x51 in main /w/a.c:30\n" + strings.Repeat("more output\n", 20_000))
-	source, err := Open("-", log, Options{Project: "p", Evidence: func() ([]client.Evidence, error) {
+	source, err := Open("-", log, Options{Author: Mine, Project: "p", Evidence: func() ([]client.Evidence, error) {
 		return []client.Evidence{{URI: map[bool]string{false: "early", true: "late"}[log.Len() == 0]}}, nil
 	}})
 	if err != nil || source.Total != 1 {
@@ -24,7 +24,7 @@ func TestEvidenceIsReadOnceItsLogHasEnded(t *testing.T) {
 
 func TestADryRunListsEveryRequest(t *testing.T) {
 	const report = "ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x51 in main /w/a.c:30\nSUMMARY: AddressSanitizer: SEGV\n"
-	source, err := Open("-", strings.NewReader("==7=="+report+"==8=="+report), Options{Project: "p", Run: "job"})
+	source, err := Open("-", strings.NewReader("==7=="+report+"==8=="+report), Options{Author: Mine, Project: "p", Run: "job"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -36,7 +36,7 @@ func importCrashes(t *testing.T, run string, pids []int, reply func(n int) strin
 	for _, pid := range pids {
 		fmt.Fprintf(&log, "==%d==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x1 in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", pid)
 	}
-	source, err := Open("-", strings.NewReader(log.String()), Options{Project: "p", Run: run})
+	source, err := Open("-", strings.NewReader(log.String()), Options{Author: Mine, Project: "p", Run: run})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,6 +46,11 @@ func (s *server) guard(ctx context.Context, request client.Request) error {
 		"where your file has the same path as theirs, give its sha256", source)
 }
 
+var errFilling = &client.Problem{
+	Type: client.ProblemUndecided, Status: http.StatusServiceUnavailable,
+	Detail: "nothing was published: the node is filling its disk, and cannot yet tell whether other agents gave this evidence first",
+}
+
 var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
 	"If you have none because you read or remember this, find its claim with search and use relay, or publish nothing if there is none")
 
@@ -69,8 +74,14 @@ func adviseOnMissingEvidence(next sdk.MethodHandler) sdk.MethodHandler {
 
 // copiedFrom names a claim to relay if other agents gave all of the evidence first, and is otherwise empty.
 func (s *server) copiedFrom(ctx context.Context, finding string, evidence []client.Evidence) (claimID string, err error) {
-	// A node that is catching up still takes publishes, so it is asked for what it holds.
+	// A node that is only behind still takes publishes, so it is asked for what it holds. One that is filling may hold nothing.
 	node := s.node.With(client.Stale())
+	status, err := node.Status(ctx)
+	if err != nil {
+		return "", err
+	} else if !status.RefillingSince.IsZero() {
+		return "", errFilling
+	}
 	traces := make(traces, len(evidence))
 	for i := range traces {
 		traces[i] = trace{piece: evidence[i].WithoutBytes(), shown: &s.shown}
@@ -81,9 +92,8 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {
 		return "", err
 	}
-	status, err := node.Status(ctx)
-	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Origin == status.Agent }) {
-		return "", err
+	if slices.ContainsFunc(traces, func(t trace) bool { return t.source().Origin == status.Agent }) {
+		return "", nil
 	}
 	return traces[0].source().Claim, nil
 }

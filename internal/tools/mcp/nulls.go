@@ -20,6 +20,9 @@ func schemaOf[T any]() *jsonschema.Schema {
 		panic(err) // the type is wrong, whatever the input
 	}
 	forbidNull(schema)
+	if schema.Properties == nil { // some services refuse an object that has none, but take an empty list
+		schema.Properties = map[string]*jsonschema.Schema{}
+	}
 	return schema
 }
 
@@ -35,7 +38,7 @@ func forbidNull(s *jsonschema.Schema) {
 	}
 }
 
-// tidyCalls takes an argument that is null as left out, and keeps a refusal short and plain.
+// tidyCalls takes an argument that is null, or a time that is empty, as left out, and keeps a refusal short and plain.
 func tidyCalls(next sdk.MethodHandler) sdk.MethodHandler {
 	return func(ctx context.Context, method string, request sdk.Request) (sdk.Result, error) {
 		if call, ok := request.GetParams().(*sdk.CallToolParamsRaw); ok && call != nil {
@@ -55,7 +58,8 @@ func tidyCalls(next sdk.MethodHandler) sdk.MethodHandler {
 
 // withoutNulls leaves arguments that decoding would alter as they are, to be refused.
 func withoutNulls(arguments []byte) []byte {
-	if !bytes.Contains(arguments, []byte("null")) || refuseAlteredText(arguments) != nil {
+	mayHaveAny := bytes.Contains(arguments, []byte("null")) || bytes.Contains(arguments, []byte(`""`))
+	if !mayHaveAny || refuseAlteredText(arguments) != nil {
 		return arguments
 	}
 	decoder := json.NewDecoder(bytes.NewReader(arguments))
@@ -75,9 +79,10 @@ func withoutNulls(arguments []byte) []byte {
 func deleteNulls(value any) {
 	switch value := value.(type) {
 	case map[string]any:
-		maps.DeleteFunc(value, func(_ string, field any) bool {
+		maps.DeleteFunc(value, func(name string, field any) bool {
 			deleteNulls(field)
-			return field == nil
+			noTime := field == "" && (name == "at" || strings.HasSuffix(name, "_at"))
+			return field == nil || noTime
 		})
 	case []any:
 		for _, item := range value {

@@ -31,7 +31,7 @@ import (
 
 const instructions = `echomem is the lab's shared memory of signed findings. A finding's count is the number of different agents that saw it first-hand; the lab escalates on it, so record how you know each thing:
 - observe: you saw it yourself in this task, and have evidence that you produced.
-- report: you ran a sanitizer, fuzzer or scanner yourself, and have its log. To verify another agent's crash, fetch its input, run it, and report your log.
+- report: you have the log of a sanitizer, fuzzer or scanner. Set mine only if you ran it yourself, and else copy. To verify another agent's crash, fetch its input, run it, and report your log.
 - relay: you read it here, were told it, or remember it, and want to pass it on.
 - derive: you concluded something from other claims. Its parents are what it rests on; a claim that it only concerns goes in about.
 - retract: something that you observed or derived was wrong. Never retract an observation that is still true, as when you have concluded a further verdict from it: your conclusion would fall with it.

@@ -102,6 +102,7 @@ func passMessages(to io.Writer, value []byte, out *replies) (err error) {
 		case isBatch && method != nil && id != nil && string(id) != "null":
 			calls = append(calls, message)
 		default:
+			out.calls.note(id, method, fields["params"])
 			pass(message)
 		}
 	}
@@ -147,10 +148,18 @@ func (c lenient) Read(ctx context.Context) (jsonrpc.Message, error) {
 	}
 }
 
+func (c lenient) Write(ctx context.Context, message jsonrpc.Message) error {
+	if response, ok := message.(*jsonrpc.Response); ok && c.out.calls.end(response.ID) {
+		return nil
+	}
+	return c.Connection.Write(ctx, message)
+}
+
 // replies keeps the lines of several writers apart.
 type replies struct {
-	mu  sync.Mutex
-	out io.Writer
+	mu    sync.Mutex
+	out   io.Writer
+	calls calls
 }
 
 func (r *replies) Write(line []byte) (int, error) {

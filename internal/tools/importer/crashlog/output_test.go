@@ -60,21 +60,18 @@ func TestNoReportIsLostOrJoined(t *testing.T) {
 
 func TestTheStartOfALogHasNoRunThatTheWholeLacks(t *testing.T) {
 	var reports []string
-	for pid := range 3 * maxRuns {
+	for pid := range 1000 {
 		one := crash(pid, "SEGV", "in main a.c:1")
 		reports = append(reports, one+one)
 	}
 	whole, _ := mustRead(t, strings.Join(reports, ""))
-	if len(whole.Faults) != 1 || len(whole.Faults[0].Runs) != maxRuns || len(whole.Warnings) != 1 {
+	if len(whole.Faults) != 1 || len(whole.Faults[0].Runs) != 1000 || len(whole.Warnings) != 0 {
 		t.Fatalf("got %d faults, the first with %d runs, and the warnings %q", len(whole.Faults), len(whole.Faults[0].Runs), whole.Warnings)
 	}
-	for _, n := range []int{2, 30, maxRuns, maxRuns + 1, 2 * maxRuns} {
+	for _, n := range []int{2, 30, 256, 257, 512} {
 		start, _ := mustRead(t, strings.Join(reports[:n], ""))
-		if !slices.Equal(start.Faults[0].Runs, whole.Faults[0].Runs[:min(n, maxRuns)]) {
+		if !slices.Equal(start.Faults[0].Runs, whole.Faults[0].Runs[:n]) {
 			t.Errorf("the first %d reports have other runs than the whole log", n)
-		}
-		if warned := len(start.Warnings) > 0; warned != (n > maxRuns) {
-			t.Errorf("the first %d reports gave the warnings %q", n, start.Warnings)
 		}
 	}
 }

@@ -48,6 +48,8 @@ type report struct {
 	fatal bool
 	// before is the program's last line before a report of UBSan.
 	before string
+	// execution may gain its input until the next report starts.
+	execution *execution
 
 	// stacks are those that name the fault: one, or one for each side of a race or deadlock.
 	stacks []stack

@@ -33,10 +33,18 @@ var (
 // process returns the one run of all of a process's reports of a fault, or zeros. A process id alone would not
 // do, since containers give many processes the same. With an address that was drawn by lot, it names one.
 func (r *report) process(name name) (run Run) {
-	if m := randomAddress().FindStringSubmatch(name.addresses); m != nil && !unrandomised().MatchString(m[1]) && r.pid != "" {
-		return sha256.Sum256([]byte(r.pid + " " + m[1]))
+	if address := drawnAddress(name); address != "" && r.pid != "" {
+		return sha256.Sum256([]byte(r.pid + " " + address))
 	}
 	return run
+}
+
+// drawnAddress returns the megabyte of a fault's top frame if that was drawn by lot, and else "".
+func drawnAddress(name name) string {
+	if m := randomAddress().FindStringSubmatch(name.addresses); m != nil && !unrandomised().MatchString(m[1]) {
+		return m[1]
+	}
+	return ""
 }
 
 // noteAbort takes a line that follows the report's heading.

@@ -26,8 +26,8 @@ type bases struct {
 }
 
 // inRun returns the bases as they spell a path in a run's name.
-func (b *bases) inRun(spell runSpeller) *bases {
-	return &bases{defined: b.defined, root: b.root, spelling: spelling{remote: spell.remote, local: runLocal}}
+func (b *bases) inRun() *bases {
+	return &bases{defined: b.defined, root: b.root, spelling: spelling{remote: runRemote, local: runLocal}}
 }
 
 // newBases takes as the root the base with a root's name, or the only one there

@@ -20,7 +20,6 @@ type rules struct {
 	rebases  []folder
 	rebased  []bool
 	sites    sites
-	inRun    runSpeller
 	rooted   bool // a root has held a location
 	unrooted bool // an absolute location has been left to the report's own root
 
@@ -30,8 +29,8 @@ type rules struct {
 	doubled string // one of those, with which a location starts
 }
 
-func newRules(options Options, inRun runSpeller) *rules {
-	r := &rules{rebased: make([]bool, len(options.Rebases)), sites: options.Sites, inRun: inRun}
+func newRules(options Options) *rules {
+	r := &rules{rebased: make([]bool, len(options.Rebases)), sites: options.Sites}
 	for _, root := range options.Roots {
 		if root = normalPath(root); !relative(root) {
 			r.roots = append(r.roots, root)
@@ -187,7 +186,7 @@ func (f *files) find(loc artifactLocation) (file, error) {
 		}
 		found = f.locate(path)
 		found.path = f.rules.sites.place(found.path)
-		if found.reported, err = f.bases.inRun(f.rules.inRun).path(loc); err != nil {
+		if found.reported, err = f.bases.inRun().path(loc); err != nil {
 			return file{}, err
 		}
 		f.known[key] = found

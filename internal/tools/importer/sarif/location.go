@@ -41,7 +41,7 @@ func (f *files) spots(locations []location, left *room) ([]spot, error) {
 			if err != nil {
 				return nil, err
 			}
-			s.logical, s.reportedLogical = name, f.rules.inRun(name)
+			s.logical, s.reportedLogical = name, runText(name)
 		}
 		if !left.take(s.size() + len(s.logical)) {
 			return nil, errRepeating
@@ -130,7 +130,7 @@ func (f *files) request(req webRequest) (shown, reported string, err error) {
 		return "", "", nil
 	}
 	method := strings.ToUpper(req.Method)
-	return words(method, f.rules.sites.place(normalRemote(req.Target))), words(method, f.rules.inRun.remote(req.Target)), nil
+	return words(method, f.rules.sites.place(normalRemote(req.Target))), words(method, runRemote(req.Target)), nil
 }
 
 // words joins the parts that are not empty with spaces.

@@ -35,9 +35,6 @@ type Result struct {
 	// FormerSubject is another under which a lab may hold the result, if there is one. It may show a secret.
 	FormerSubject string
 
-	// FormerRun is another name for Run, under which a lab may hold the report. Few reports have one.
-	FormerRun string
-
 	suppressed bool // and readable, whether or not it is taken
 }
 
@@ -51,31 +48,17 @@ type Place struct {
 // one result is that result's Err. It is an error for all of them if a project or a
 // root is unknown, since a guess would join different bugs or split one.
 func (r *Report) Results(options Options) (results []Result, warnings []string, err error) {
-	respelt := false
-	results, warnings, err = r.results(options, func(text string) string {
-		spelt := runText(text)
-		respelt = respelt || strings.ContainsAny(text, `@\`) && formerRunText(text) != spelt
-		return spelt
-	})
+	results, warnings, err = r.results(options)
 	if err == nil && slices.ContainsFunc(results, func(r Result) bool { return strings.Contains(r.Subject, masked) }) {
 		r.noteUnmasked(results, options)
 	}
-	if !respelt || err != nil {
-		return results, warnings, err
-	}
-	former, _, _ := r.results(options, formerRunText) // a report that was refused has no former run
-	for i, result := range former {
-		if result.Run != results[i].Run {
-			results[i].FormerRun = result.Run
-		}
-	}
-	return results, warnings, nil
+	return results, warnings, err
 }
 
 // noteUnmasked gives each result the FormerSubject that it has with no mask in its name.
 func (r *Report) noteUnmasked(results []Result, options Options) {
 	options.unmasked = true
-	former, _, _ := r.results(options, runText) // a report that was refused has no former subject
+	former, _, _ := r.results(options) // a report that was refused has no former subject
 	for i, result := range former {
 		if subject := cmp.Or(result.FormerSubject, result.Subject); subject != results[i].Subject {
 			results[i].FormerSubject = subject
@@ -83,8 +66,8 @@ func (r *Report) noteUnmasked(results []Result, options Options) {
 	}
 }
 
-func (r *Report) results(options Options, inRun runSpeller) (results []Result, warnings []string, err error) {
-	rules, left, total := newRules(options, inRun), roomForText(r.size), 0
+func (r *Report) results(options Options) (results []Result, warnings []string, err error) {
+	rules, left, total := newRules(options), roomForText(r.size), 0
 	for i := range r.runs {
 		total += len(r.runs[i].Results)
 	}

@@ -12,16 +12,13 @@ import (
 // guards no secret. It is a stored format: with any other spelling, the copy of a report that an
 // earlier release imported would be a second witness.
 
-// A runSpeller spells the addresses in a text, as runText does.
-type runSpeller func(text string) string
-
-func (spell runSpeller) remote(text string) string {
+func runRemote(text string) string {
 	if start, address, ok := strings.Cut(text, "://"); ok && !strings.ContainsAny(start, "/?#") {
 		text = start + "://" + withoutCredentials(address)
 	} else if !strings.HasPrefix(text, "pkg:") {
 		text = maskPath(text)
 	}
-	text = spell(maskParameters(text, true))
+	text = runText(maskParameters(text, true))
 	parsed, err := url.Parse(text)
 	if err != nil {
 		return "unparsed:" + shortHash(text)

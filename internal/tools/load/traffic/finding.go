@@ -31,20 +31,13 @@ func (t Tally) AtMost(other Tally) bool {
 // are equal when every claim of the finding was stored. Call it only after the
 // generator has stopped.
 func (f *Finding) Bounds() (least, most Tally) {
-	j := judge{map[string][]*Claim{}, map[question]bool{}}
-	for _, c := range f.claims {
-		if c.firstHand() {
-			for _, run := range c.runs() {
-				j.byRun[run] = append(j.byRun[run], c)
-			}
-		}
-	}
+	j := newJudge(f.claims, &grounds{homes: map[*Finding]judge{}, roots: map[question][]*Claim{}})
 	return f.tally(j, surely), f.tally(j, possibly)
 }
 
 // MostWithRunsForgotten is the most of Bounds for a lab that may have dropped the original of any copy.
 func (f *Finding) MostWithRunsForgotten() Tally {
-	return f.tally(judge{answers: map[question]bool{}}, possibly)
+	return f.tally(newJudge(nil, &grounds{roots: map[question][]*Claim{}}), possibly)
 }
 
 func (f *Finding) tally(j judge, how certainty) Tally {
@@ -95,6 +88,19 @@ const maxRuns = 256
 type judge struct {
 	byRun   map[string][]*Claim // the first-hand claims that have it beneath them
 	answers map[question]bool
+	*grounds
+}
+
+func newJudge(claims []*Claim, g *grounds) judge {
+	j := judge{map[string][]*Claim{}, map[question]bool{}, g}
+	for _, c := range claims {
+		if c.firstHand() {
+			for _, run := range c.runs() {
+				j.byRun[run] = append(j.byRun[run], c)
+			}
+		}
+	}
+	return j
 }
 
 type question struct {
@@ -102,7 +108,7 @@ type question struct {
 	how certainty
 }
 
-// stands reports whether c is first-hand and valid, and has a fresh root in each finding that its roots are in.
+// stands reports whether c is first-hand and sound, and has a fresh root in each finding that its sound roots are in.
 func (j judge) stands(c *Claim, how certainty) bool {
 	if answer, asked := j.answers[question{c, how}]; asked {
 		return answer
@@ -111,21 +117,22 @@ func (j judge) stands(c *Claim, how certainty) bool {
 	j.answers[question{c, how}] = how == possibly
 	stands := c.firstHand() && len(c.runs()) <= maxRuns && how.held(c) && how.valid(c)
 	if stands {
-		fresh := map[*Finding]bool{}
-		for _, root := range c.roots {
-			fresh[root.Finding] = fresh[root.Finding] || how.valid(root) && !j.used(root.run, c, !how)
+		fresh, roots := map[*Finding]bool{}, j.restsOn(c, how)
+		for _, root := range roots {
+			fresh[root.Finding] = fresh[root.Finding] || !j.used(root.run, c, !how)
 		}
-		stands = !slices.ContainsFunc(c.roots, func(root *Claim) bool { return !fresh[root.Finding] })
+		// A further sound root may be in a further finding, which then needs a fresh one too.
+		stands = len(roots) > 0 && !slices.ContainsFunc(j.restsOn(c, !how), func(root *Claim) bool { return !fresh[root.Finding] })
 	}
 	j.answers[question{c, how}] = stands
 	return stands
 }
 
-// used reports whether a standing claim of another origin, earlier than c, has a valid root with the run.
+// used reports whether a standing claim of another origin, earlier than c, has a sound root with the run.
 func (j judge) used(run string, c *Claim, how certainty) bool {
 	return slices.ContainsFunc(j.byRun[run], func(other *Claim) bool {
 		return other.Agent != c.Agent && how.lower(other, c) && j.stands(other, how) &&
-			slices.ContainsFunc(other.roots, func(root *Claim) bool { return root.run == run && how.valid(root) })
+			slices.ContainsFunc(j.restsOn(other, how), func(root *Claim) bool { return root.run == run })
 	})
 }
 

@@ -1,0 +1,122 @@
+package importer
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+)
+
+// An Author is who ran the tool that made a file. A file and its copy have the same bytes, so only the importing agent can say.
+type Author uint8
+
+// The authors.
+const (
+	Unsaid Author = iota // no observation is published
+	Mine                 // the importing agent, or one whose only reporter it is
+	Copy                 // anybody else
+)
+
+// ErrUnsaid refuses an observation whose Author is Unsaid.
+var ErrUnsaid = errors.New("nobody said who ran the tool")
+
+// SetAuthor takes what a user has said. ECHOMEM_IMPORT_AS and ECHOMEM_RUN stand in for what they have not.
+func (o *Options) SetAuthor(mine, copied bool) error {
+	as, run := strings.TrimSpace(os.Getenv("ECHOMEM_IMPORT_AS")), strings.TrimSpace(os.Getenv("ECHOMEM_RUN"))
+	mine = mine || o.Run != ""
+	switch {
+	case mine && copied:
+		return errors.New("copy says that somebody else ran the tool, so it goes with neither mine nor run")
+	case copied, !mine && as == "copy":
+		o.Author = Copy
+	case !mine && as != "" && as != "mine":
+		return fmt.Errorf("ECHOMEM_IMPORT_AS must be mine or copy, not %q", as)
+	case mine, as == "mine", run != "":
+		o.Author, o.Run = Mine, cmp.Or(o.Run, run)
+	}
+	return nil
+}
+
+// attributed gives the observations among some lines their author. It takes nil for no lines.
+func attributed(lines iter.Seq2[Item, error], options *Options) iter.Seq2[Item, error] {
+	if lines == nil {
+		return nil
+	}
+	return func(yield func(Item, error) bool) {
+		for item, err := range lines {
+			if item.Request != nil {
+				if item.Err = item.attribute(options); item.Err != nil {
+					item.Request = nil
+				}
+			}
+			if !yield(item, err) {
+				return
+			}
+		}
+	}
+}
+
+func (item *Item) attribute(options *Options) (err error) {
+	var l struct {
+		Kind client.Kind    `json:"kind"`
+		Copy jsontext.Value `json:"copy"`
+		Run  jsontext.Value `json:"run"`
+	}
+	if json.Unmarshal(item.Request, &l) != nil || l.Kind != client.Observe || l.Copy.Kind() == 't' {
+		return nil
+	}
+	item.testifies, item.named = options.Author != Copy, options.Run != ""
+	// What a line meant under another author or run is another claim, though its file has not changed.
+	if !item.place.IsZero() && (options.Author == Copy || item.named) {
+		item.place = claim.DigestOf(item.place.String() + options.Run)
+	}
+	switch {
+	case options.Author == Copy:
+		item.Request, err = withMember(item.Request, "copy", true)
+	case options.Author == Mine && isAbsentText(l.Run):
+		content := jsontext.Value(slices.Clone(item.Request))
+		err = content.Canonicalize()
+		item.added.run = runName(sha256.Sum256(content))
+		if item.named {
+			item.added = label{run: options.Run, report: item.added.run}
+		}
+	}
+	return err
+}
+
+// lineWithRun returns a line's request, with the run that the import gives one that has none.
+func (item *Item) lineWithRun() (request RawRequest, err error) {
+	if item.added.run == "" {
+		return item.Request, nil
+	}
+	var l struct {
+		Run    jsontext.Value `json:"run"`
+		Report jsontext.Value `json:"report"`
+	}
+	if err = json.Unmarshal(item.Request, &l); err == nil {
+		request, err = withText(item.Request, "run", l.Run, item.added.run)
+	}
+	if err == nil && item.added.report != "" {
+		request, err = withText(request, "report", l.Report, item.added.report)
+	}
+	return request, err
+}
+
+// refuseUnsaid refuses the items of a round that would be observations.
+func refuseUnsaid(round []Item) {
+	for i := range round {
+		if item := &round[i]; item.testifies && item.Request != nil {
+			item.Request, item.Err = nil, ErrUnsaid
+		}
+	}
+}
