@@ -27,7 +27,7 @@ func TestImportGoesOnPastABadFileAndNamesEachClaim(t *testing.T) {
 	defer node.Close()
 	t.Chdir(t.TempDir())
 	for name, text := range map[string]string{
-		"a.log":   "built\na.c:1:2: runtime error: division by zero\n",
+		"a.log":   "built\nsrc/a.c:1:2: runtime error: division by zero\n",
 		"b.log":   "all tests passed\n",
 		"c.sarif": `{"version": "2.1.0", "runs": [{"tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "R", "message": {"text": "m"}}]}]}`,
 	} {
@@ -37,7 +37,7 @@ func TestImportGoesOnPastABadFileAndNamesEachClaim(t *testing.T) {
 	}
 	var out, notes bytes.Buffer
 	s := &session{ctx: t.Context(), node: client.New(node.URL, "token"), out: &out, notes: &notes, json: true}
-	err := publishFiles(s, []string{"a.log", "b.log", "missing.log", "c.sarif"}, importer.Options{Project: "p"})
+	err := publishFiles(s, []string{"a.log", "b.log", "missing.log", "c.sarif"}, importer.Options{Author: importer.Mine, Project: "p"}, true)
 	var got struct {
 		importer.Summary
 		Claims []importer.Receipt
