@@ -91,7 +91,7 @@ func TestFindings(t *testing.T) {
 	n.publish(n.cat, derive("summary", "bad", first.ID))
 
 	page := n.get("/v1/findings?verdict=+Bad&subject=" + url.QueryEscape(" cafe\u0301 & 100%;"))
-	finding := fmt.Sprintf(`"id":%q,"subject":%q,"verdict":"bad","body":"","count":2,"joined_count":2,"joined_open_count":2,"open_count":2,"cited":2,"claims":3,"relays":1,"nodes":1,"methods":0,"first_at":%s,"last_at":%s`,
+	finding := fmt.Sprintf(`"id":%q,"subject":%q,"verdict":"bad","body":"","count":2,"joined_count":2,"joined_open_count":2,"open_count":2,"cited":2,"claims":3,"relays":1,"nodes":1,"copies":0,"methods":0,"first_at":%s,"last_at":%s`,
 		first.Finding, subject, toJSON(first.At), toJSON(second.At))
 	wantFields(t, page, 200, `{"findings":[{`+finding+`}],"next":null,"connected":2,"roster":3}`)
 	must(time.Parse(time.RFC3339, page.json["synced_at"].(string)))

@@ -18,8 +18,6 @@ import (
 var (
 	errAnothers = errors.New("another agent has reported the very same, so this does not count. " +
 		"If you ran the tool yourself, name your run with --run NAME; if not, import it with --copy")
-	errAnothersRun = errors.New(`another agent has reported this line's run, so it does not count. ` +
-		`If you ran the tool yourself, give the line another "run", or none and --run NAME; if not, import it with --copy`)
 	errOtherBuild = errors.New("you have reported the very same under another --built-at, so this cannot reopen its finding. " +
 		"If you ran the tool again, name that run with --run NAME")
 )
@@ -35,14 +33,11 @@ func noteDismissals(ctx context.Context, node *client.Client, round []Item) {
 		case item.claim == nil || !item.testifies:
 		case item.claim.Stands == nil:
 			item.unjudged = true
-		case item.named:
-		case item.observed == nil && item.added.run == "": // a line that names its own run, or that had none when it was first imported
-			if slices.ContainsFunc(item.made, isCopied) {
-				item.dismissal = errAnothersRun
-			}
-		case slices.ContainsFunc(item.made, isCopied):
-			item.dismissal = errAnothers
+		case item.named, item.observed == nil && item.added.run == "": // its run is the user's word, and no sign of its content
 		default:
+			if slices.ContainsFunc(item.made, isCopied) {
+				item.dismissal = errAnothers
+			}
 			byFinding[item.claim.Finding] = append(byFinding[item.claim.Finding], item)
 		}
 	}
@@ -64,13 +59,18 @@ func noteDismissals(ctx context.Context, node *client.Client, round []Item) {
 func isCopied(c client.Claim) bool { return c.Reason == client.Copied }
 
 // noteRepeats marks the items of one finding that only repeat the agent's own earlier reports, where that could hide a regression.
+// It takes back a dismissal where such a report stands.
 func noteRepeats(ctx context.Context, node *client.Client, own client.ClaimQuery, items []*Item) error {
 	f, err := node.FindingNumbers(ctx, own.Finding)
 	resolved := f.Joined().ResolvedBy != ""
-	if err != nil || !resolved && items[0].builtAt().IsZero() {
+	mayMatter := func(item *Item) bool { return resolved || item.dismissal != nil || item.hasBuiltAt() }
+	if err != nil || !slices.ContainsFunc(items, mayMatter) {
 		return err
 	}
-	type report struct{ at, builtAt time.Time }
+	type report struct {
+		at, builtAt time.Time
+		stands      bool
+	}
 	first := map[string]report{} // by the digest of each run and report
 	for c, err := range node.AllClaims(ctx, own) {
 		if err != nil {
@@ -80,32 +80,31 @@ func noteRepeats(ctx context.Context, node *client.Client, own client.ClaimQuery
 		}
 		for _, name := range []string{claim.DigestOf(c.Run).String(), c.Report} {
 			if held, known := first[name]; !known || c.At.Before(held.at) {
-				first[name] = report{c.At, c.BuiltAt}
+				first[name] = report{c.At, c.BuiltAt, !fails(c)}
 			}
 		}
 	}
 	for _, item := range items {
-		repeats, otherBuild := true, false
+		repeats, otherBuild, anothers := true, false, false
 		for _, c := range item.made {
 			held, known := first[actOf(c)]
 			repeats = repeats && known && held.at.Before(c.At)
 			otherBuild = otherBuild || !c.BuiltAt.IsZero() && !c.BuiltAt.Equal(held.builtAt)
+			anothers = anothers || isCopied(c) && !held.stands
 		}
-		if repeats && otherBuild {
+		switch {
+		case anothers:
+		case repeats && otherBuild:
 			item.dismissal = errOtherBuild
+		default: // a repeat is a copy if another agent has since named its run of the same, but the first still stands
+			item.dismissal, item.repeatsOwn, item.repeatsResolved = nil, repeats, repeats && resolved
 		}
-		item.repeatsResolved = repeats && resolved && !otherBuild
 	}
 	return nil
 }
 
-// builtAt returns the one that the user gave all of the import's results and faults. That of a line is a part of its run.
-func (item *Item) builtAt() time.Time {
-	if item.observed == nil {
-		return time.Time{}
-	}
-	return item.observed.BuiltAt
-}
+// hasBuiltAt is false of a line, whose built_at is a part of its run.
+func (item *Item) hasBuiltAt() bool { return item.observed != nil && !item.observed.BuiltAt.IsZero() }
 
 // actOf returns the digest of the name that tells an imported claim from others: its report if that is its key, and else its run.
 func actOf(c client.Claim) string {
