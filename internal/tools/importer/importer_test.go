@@ -22,7 +22,7 @@ const (
 )
 
 func list(text string) (requests []string, summary Summary, err error) {
-	source, err := Open("-", strings.NewReader(text), Options{Author: Mine})
+	source, err := Open("-", strings.NewReader(text), Options{})
 	if err != nil {
 		return nil, summary, err
 	}
