@@ -94,8 +94,8 @@ func TestALogFromAPipeIsDatedAsItIsRead(t *testing.T) {
 
 // A datingNode notes the date of each claim, and says that every finding was resolved at one time.
 type datingNode struct {
-	resolved time.Time
-	dated    []time.Time
+	resolvedBy string
+	dated      []time.Time
 }
 
 func (n *datingNode) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -104,7 +104,7 @@ func (n *datingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Path == "/v1/status" {
 		_, _ = fmt.Fprint(w, `{"agent":"ada"}`)
 	} else if r.Method != http.MethodPost {
-		_, _ = fmt.Fprintf(w, `{"findings":[{"resolved_at":%q}]}`, n.resolved.Format(time.RFC3339Nano))
+		_, _ = fmt.Fprintf(w, `{"findings":[{"resolved_by":%q}]}`, n.resolvedBy)
 	} else if err := json.NewDecoder(r.Body).Decode(&batch); err == nil {
 		n.dated = append(n.dated, batch.Claims[0].DefaultAt)
 		_, _ = fmt.Fprint(w, `{"results":[{"status":"stored"}]}`)
@@ -113,11 +113,15 @@ func (n *datingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestAPipedReportThatIsThereAtOnceIsDatedAsAFile(t *testing.T) {
-	for _, c := range []struct{ after, resolved, want time.Duration }{
-		{time.Second, -time.Hour, 0}, {time.Second, time.Millisecond, time.Second}, {time.Minute, -time.Hour, time.Minute},
+	for _, c := range []struct {
+		after      time.Duration
+		resolvedBy string
+		want       time.Duration
+	}{
+		{time.Second, "", 0}, {time.Second, "bo", time.Second}, {time.Minute, "", time.Minute},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			node := &datingNode{resolved: time.Now().Add(c.resolved)}
+			node := &datingNode{resolvedBy: c.resolvedBy}
 			im := Import{OnRefusal: func(Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
 			for range 2 {
 				source, err := Open("-", strings.NewReader("src/sum.c:3:30: runtime error: division by zero\n"), Options{Author: Mine, Project: "p"})

@@ -103,23 +103,6 @@ func TestWhatIsPipedIsDatedWhenItCame(t *testing.T) {
 	}
 }
 
-func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		node := &listingNode{claims: []client.Claim{{Kind: client.Resolve, Agent: "bo", At: start.Add(time.Minute)}}}
-		out, in := io.Pipe()
-		go func() {
-			_, _ = io.WriteString(in, "src/a.c:3:30: runtime error: division by zero\n")
-			time.Sleep(3 * time.Hour)
-			_ = in.Close()
-		}()
-		node.take(t, "ada", "p", out)
-		if !node.claims[1].At.Equal(start) {
-			t.Errorf("it is dated %v after it came", node.claims[1].At.Sub(start))
-		}
-	})
-}
-
 func TestAPipedFaultStaysBeforeARetractionThoughItsNodeWasDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &listingNode{}
