@@ -55,9 +55,9 @@ func (c Comparison) Verdict() string {
 	case c.Copied <= 0:
 		return fmt.Sprintf("%s: %s", c.Relation, c.Relation.Meaning())
 	case c.Copied == c.OnlyB:
-		return "copy: b adds only copies, or runs that a rests on, so it is no corroboration"
+		return "copy: b only repeats runs that a rests on, or what others saw, so it is no corroboration"
 	}
-	return fmt.Sprintf("partly a copy: %d of the %d observations that b adds are copies, or repeat runs that a rests on", c.Copied, c.OnlyB)
+	return fmt.Sprintf("partly a copy: %d of the %d observations that b adds repeat runs that a rests on, or what others saw", c.Copied, c.OnlyB)
 }
 
 // Meaning says in a phrase what claim b adds to claim a.

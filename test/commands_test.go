@@ -116,9 +116,9 @@ func TestImportCommand(t *testing.T) {
 	same(t, "claims", len(agents[0].claimIDs("agent", agents[3].name)), 2)
 
 	report := write("report.sarif", sarifReport)
-	for _, a := range []agent{agents[0], agents[1], agents[0]} {
-		l.MustRun(a.Client, "import", report, "--project", "p")
-	}
+	l.MustRun(agents[0].Client, "import", report, "--project", "p")
+	same(t, "another's report is refused", l.Command(agents[1].Client, "import", report, "--project", "p").Run() != nil, true)
+	l.MustRun(agents[0].Client, "import", report, "--project", "p")
 	c := agents[0].claim(agents[0].claimIDs("agent", agents[1].name)[0])
 	same(t, "a result", []any{c.Kind, c.Verdict, c.Body, agents[0].finding(c.Finding).Count}, []any{httpapi.Observe, "reported", "R17", 1})
 	l.MustRun(agents[1].Client, "import", report, "--project", "p", "--run", "its own")

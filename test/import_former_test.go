@@ -44,7 +44,7 @@ func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 		highest := func(program string, by agent, run string) (count int) {
 			must(t, os.WriteFile(file, []byte(c.report(run)), 0o600))
 			l.Binary = program
-			l.MustRun(by.Client, "import", file, "--project", project)
+			l.MustImport(by.Client, file, "--project", project)
 			for _, f := range by.list("/v1/findings", "prefix", project).Findings {
 				count = max(count, f.Count)
 			}

@@ -44,7 +44,7 @@ func TestOneProcessCountsOnceBesideImportsOfTheLastRelease(t *testing.T) {
 				project := fmt.Sprintf("level%d-history%d-%s.", level, n, run)
 				for i, s := range history {
 					l.Binary = s.program
-					l.MustRun(agents[i].Client, "import", filepath.Join(dir, s.file), "--project", project, "--run="+run)
+					l.MustImport(agents[i].Client, filepath.Join(dir, s.file), "--project", project, "--run="+run)
 					run = ""
 				}
 				want := 1

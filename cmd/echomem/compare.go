@@ -36,7 +36,7 @@ func newCompareCommand() *cobra.Command {
 			table.Row("beneath a only", c.OnlyA)
 			table.Row("beneath b only", c.OnlyB)
 			if c.Copied > 0 {
-				table.Row("of those, copies or with a run of a's", c.Copied)
+				table.Row("of those, with a run of a's or copied", c.Copied)
 			}
 			table.Row("observers that b adds", c.NewOrigins)
 			table.Print(s.out)

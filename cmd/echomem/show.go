@@ -129,9 +129,10 @@ func (s *session) addCounts(table *terminal.Table, c client.Claim) {
 	text := fmt.Sprintf("%d beneath this claim", *c.Count)
 	finding, err := s.node.With(client.RetryFor(0)).FindingNumbers(s.ctx, c.Finding)
 	if err == nil {
-		text += fmt.Sprintf("; %d for its finding", finding.Count) + marks(mark(finding.Copies > 0, fmt.Sprint("copies: ", finding.Copies)))
+		text += fmt.Sprintf("; %d for its finding", finding.Count)
 	}
 	table.Field("count", text)
+	table.Field("copied", finding.Copying())
 	table.Field("resolved", finding.Resolution())
 	table.Field("joined", finding.Joining())
 }

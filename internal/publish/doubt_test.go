@@ -56,3 +56,21 @@ func TestADoubtedDiskTakesNoOldDatedRunThatItLacks(t *testing.T) {
 		t.Errorf("a run that is not held gave %v, one that is %v, no run %v, and a new one %v", got[0].Err, got[1].Err, got[2].Err, got[3].Err)
 	}
 }
+
+func TestADoubtedDiskTakesNoHashThatMayBeAnIDForEvidence(t *testing.T) {
+	p, agent := newPublisher(t, fullPeer{})
+	giving := func(pieces ...claim.Evidence) Draft {
+		c := sighting
+		c.Evidence = pieces
+		return asOf(time.Now().Add(time.Second), c)
+	}
+	id, own := claim.Evidence{URI: claim.FindingOf("another", "v", "").String()}, claim.Evidence{URI: "s3://runs/17"}
+	p.Doubted = func() bool { return true }
+	if got := send(t, p, agent, giving(id), giving(id, own)); !errors.Is(got[0].Err, ErrEchoUnknown) || got[1].Err != nil {
+		t.Errorf("a hash alone gave %v, and with other evidence %v", got[0].Err, got[1].Err)
+	}
+	p.Doubted = func() bool { return false }
+	if got := send(t, p, agent, giving(id))[0]; got.Err != nil {
+		t.Errorf("once it is known to be no id, it gave %v", got.Err)
+	}
+}

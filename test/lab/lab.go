@@ -175,6 +175,15 @@ func (l *Lab) MustRun(as httpapi.Client, args ...string) []byte {
 	return out
 }
 
+// MustImport runs `import`, which has to succeed, or else to say only that the lab holds the very same report.
+func (l *Lab) MustImport(as httpapi.Client, args ...string) {
+	l.t.Helper()
+	out, err := l.Command(as, append([]string{"import"}, args...)...).CombinedOutput()
+	if err != nil && !strings.Contains(string(out), "added nothing, as named above") {
+		l.t.Fatalf("echomem import %s: %v\n%s", strings.Join(args, " "), err, out)
+	}
+}
+
 // Verify runs `verify` on stopped nodes, which must be sound.
 func (l *Lab) Verify(nodes ...int) {
 	l.t.Helper()

@@ -94,3 +94,21 @@ func TestTheGuardKnowsWhatItShowedOfAClaimThatTheNodeLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGuardPassesNothingOnANodeThatIsFilling(t *testing.T) {
+	for status, waits := range map[string]bool{`{"agent":"bo"}`: false, `{"agent":"bo","refilling_since":"2031-05-01T00:00:00Z"}`: true} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/status" {
+				http.NotFound(w, r)
+				return
+			}
+			_, _ = fmt.Fprint(w, status)
+		}))
+		s := server{node: client.New(node.URL, "token")}
+		err := s.guard(t.Context(), client.Request{Subject: "png", Verdict: "bad", Evidence: []client.Evidence{{URI: "s3://runs/17"}}})
+		node.Close()
+		if client.Temporary(err) != waits || !waits && err != nil {
+			t.Errorf("%s: got %v", status, err)
+		}
+	}
+}

@@ -69,6 +69,37 @@ func standing(f *Finding, held func(*Claim) bool) int {
 			return r.Kind == claim.Retract && r.Agent == c.Agent && held(r) && c.id.Compare(r.id) < 0
 		})
 	}
+	isCopy := func(c *Claim) bool {
+		first := c
+		for _, o := range c.Finding.claims {
+			if c.run != "" && o.run == c.run && held(o) && !withdrawn(o) && o.id.Compare(first.id) < 0 {
+				first = o
+			}
+		}
+		return first.Agent != c.Agent
+	}
+	var soundRoots func(*Claim) []*Claim
+	soundRoots = func(c *Claim) (roots []*Claim) {
+		switch {
+		case c.Kind == claim.Relay:
+			return soundRoots(c.Parents[0])
+		case withdrawn(c) || isCopy(c):
+			return nil
+		case c.Kind == claim.Observe:
+			return []*Claim{c}
+		}
+		needed, met := map[*Finding]bool{}, map[*Finding]bool{}
+		for _, parent := range c.Parents {
+			needed[parent.Finding] = true
+			if beneath := soundRoots(parent); beneath != nil {
+				roots, met[parent.Finding] = append(roots, beneath...), true
+			}
+		}
+		if len(met) < len(needed) {
+			return nil
+		}
+		return roots
+	}
 	counted, users := map[int]bool{}, map[string][]int{}
 	for _, c := range slices.SortedFunc(slices.Values(f.claims), func(a, b *Claim) int { return a.id.Compare(b.id) }) {
 		beneath, origins := map[*Claim]bool{}, map[int]bool{}
@@ -76,21 +107,18 @@ func standing(f *Finding, held func(*Claim) bool) int {
 		if !held(c) || c.Kind == claim.Relay || c.Kind == claim.Retract || len(origins) > 1 || !origins[c.Agent] || withdrawn(c) {
 			continue
 		}
+		roots := []*Claim{c}
+		if c.Kind == claim.Derive {
+			roots = soundRoots(c)
+		}
 		restsOn, fresh, runs := map[*Finding]bool{}, map[*Finding]bool{}, []string{}
-		for root := range beneath {
-			if root.Kind != claim.Observe {
-				continue
-			}
-			restsOn[root.Finding] = true
-			if withdrawn(root) {
-				continue
-			}
-			runs = append(runs, root.run)
+		for _, root := range roots {
+			restsOn[root.Finding], runs = true, append(runs, root.run)
 			if root.run == "" || !slices.ContainsFunc(users[root.run], func(agent int) bool { return agent != c.Agent }) {
 				fresh[root.Finding] = true
 			}
 		}
-		if len(fresh) == len(restsOn) {
+		if len(roots) > 0 && len(fresh) == len(restsOn) {
 			counted[c.Agent] = true
 			for _, run := range runs {
 				users[run] = append(users[run], c.Agent)
@@ -231,6 +259,33 @@ func TestEachTextGivesBlocksOfItsSize(t *testing.T) {
 		t.Logf("%s: %.0f bytes", text, got)
 		if got < 0.93*want || got > 1.07*want {
 			t.Errorf("blocks of %s average %.0f bytes, want about %.0f", text, got, want)
+		}
+	}
+}
+
+func TestAConclusionFallsWithItsGrounds(t *testing.T) {
+	g, _ := plan(t, 1, Mixed, 1, 0)
+	seq := 0
+	add := func(agent int, kind claim.Kind, verdict, run string, parents ...*Claim) *Claim {
+		seq++
+		f := g.finding(Statement{Subject: "grounds", Verdict: verdict})
+		c := &Claim{Seq: seq, Agent: agent, Kind: kind, Parents: parents, Finding: f, Count: 1, origins: g.alone[agent], run: run}
+		if c.roots = rootsOf(parents); kind == claim.Observe {
+			c.roots = []*Claim{c}
+		} else if kind == claim.Retract {
+			f.retractions = map[int][]*Claim{agent: {c}}
+		}
+		c.id, f.claims = claim.MakeID(uint64(seq), [32]byte{}), append(f.claims, c)
+		c.status.Store(uint32(Stored))
+		return c
+	}
+	original, copied := add(0, claim.Observe, "crashes", "job"), add(1, claim.Observe, "crashes", "job")
+	onCopy, between := add(1, claim.Derive, "on a copy", "", copied), add(0, claim.Derive, "between", "", original)
+	onRetracted, sound := add(0, claim.Derive, "on a retracted one", "", between), add(0, claim.Derive, "sound", "", original)
+	add(0, claim.Retract, "between", "", between)
+	for c, want := range map[*Claim]int{onCopy: 0, onRetracted: 0, sound: 1} {
+		if least, most := c.Finding.Bounds(); least.Count != want || most.Count != want {
+			t.Errorf("%s: the count is from %d to %d, want %d", c.Finding.Verdict, least.Count, most.Count, want)
 		}
 	}
 }
