@@ -60,6 +60,7 @@ func recordAt(t *testing.T, l *lab.Lab, rate float64) *recorded {
 // recordWith starts the usual load, as changed by adjust.
 func recordWith(t testing.TB, l *lab.Lab, adjust func(*workload.Config)) *recorded {
 	t.Helper()
+	l.Reserve()
 	path := filepath.Join(l.Dir, "history.jsonl.gz")
 	recorder, err := history.Create(path)
 	must(t, err)

@@ -21,12 +21,12 @@ import (
 // binaryVariable names a built program to test, in place of the tree's.
 const binaryVariable = "ECHOMEM_TEST_BINARY"
 
-// buildsVariable names the folder that holds the built programs. Isolated tests inherit it.
+// buildsVariable names the folder that holds the built programs. Isolated tests inherit it, and .ci/run sets one for a whole lane.
 const buildsVariable = "ECHOMEM_TEST_BUILDS"
 
-// Main runs a package's tests and then removes the programs that they built.
+// Main runs a package's tests and then removes the programs that they built, unless their folder was given.
 func Main(m *testing.M) {
-	if os.Getenv(outsideVariable) == "" {
+	if os.Getenv(buildsVariable) == "" {
 		dir, err := os.MkdirTemp("", "echomem-build-")
 		if err = cmp.Or(err, os.Setenv(buildsVariable, dir)); err != nil {
 			panic(err)

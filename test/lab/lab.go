@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/workload"
@@ -58,6 +60,7 @@ type Lab struct {
 	t          testing.TB
 	processes  []*process // nil where stopped
 	realDisks  map[int]bool
+	reserved   bool            // it has its share of the processors
 	diskLostAt history.Time    // the latest loss of a disk, if any
 	policy     *history.Policy // of retention, if one has been set
 }
@@ -165,22 +168,37 @@ func (l *Lab) command(ctx context.Context, as httpapi.Client, args ...string) *e
 // MustRun runs a command that has to succeed, and returns its standard output.
 func (l *Lab) MustRun(as httpapi.Client, args ...string) []byte {
 	l.t.Helper()
+	out, err := l.output(as, args...)
+	l.must(err)
+	return out
+}
+
+func (l *Lab) output(as httpapi.Client, args ...string) ([]byte, error) {
 	cmd := l.Command(as, args...)
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		l.t.Fatalf("echomem %s: %v\n%s%s", strings.Join(args, " "), err, out, stderr.String())
+		return nil, fmt.Errorf("echomem %s: %w\n%s%s", strings.Join(args, " "), err, out, stderr.String())
 	}
-	return out
+	return out, nil
 }
+
+// verifiedAtOnce is small, since `verify` uses several cores itself.
+const verifiedAtOnce = 4
 
 // Verify runs `verify` on stopped nodes, which must be sound.
 func (l *Lab) Verify(nodes ...int) {
 	l.t.Helper()
+	var all errgroup.Group
+	all.SetLimit(verifiedAtOnce)
 	for _, node := range nodes {
-		l.MustRun(httpapi.Client{}, "verify", "--dir", l.NodeDir(node))
+		all.Go(func() error {
+			_, err := l.output(httpapi.Client{}, "verify", "--dir", l.NodeDir(node))
+			return err
+		})
 	}
+	l.must(all.Wait())
 }
 
 // Statuses asks the given nodes, for digests of the ids older than before, or of all if that is 0.

@@ -1,15 +1,18 @@
-// Package lengthy keeps the costliest tests out of a plain `go test ./...`, which is to take under ten minutes on four cores.
+// Package lengthy keeps costly tests out of a plain `go test ./...`, which is to take under five minutes on four cores, without root.
 package lengthy
 
 import (
 	"flag"
+	"os"
 	"testing"
 )
 
-// Test skips t unless a -run pattern has picked it. So `-run .` runs every test, as CI does.
+// Test skips t, unless ECHOMEM_LENGTHY is set, as it is in CI, or a -run pattern has asked for t.
 func Test(t testing.TB) {
 	t.Helper()
-	if _, isTest := t.(*testing.T); isTest && flag.Lookup("test.run").Value.String() == "" {
-		t.Skip("lengthy: runs with -run . or by name")
+	_, isTest := t.(*testing.T)
+	wanted := os.Getenv("ECHOMEM_LENGTHY") != "" || flag.Lookup("test.run").Value.String() != ""
+	if isTest && !wanted {
+		t.Skip("lengthy: runs by name, or with ECHOMEM_LENGTHY=1")
 	}
 }
