@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallowreach.example/echomem/internal/logqueue"
 	"tallowreach.example/echomem/internal/node"
 )
 
@@ -33,7 +34,10 @@ func newServeCommand() *cobra.Command {
 			if verbose {
 				level = slog.LevelDebug
 			}
-			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			signal.Ignore(syscall.SIGPIPE) // which a write to a closed log would bring
+			log := logqueue.New(cmd.ErrOrStderr())
+			defer log.Flush()
+			options.Log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level}))
 			options.Version, options.ScaleCores = version(), true
 			hangUps := make(chan os.Signal, 1)
 			signal.Notify(hangUps, syscall.SIGHUP)
