@@ -13,7 +13,7 @@ import (
 )
 
 // loadedNodesPerCore is how many nodes under the tests' usual load a core carries, with room for their bursts.
-const loadedNodesPerCore = 3
+const loadedNodesPerCore = 2
 
 // Reserve waits until the processors have room for this lab under load, and keeps that room until the test ends.
 // A lab that is starved of CPU is right to refuse, and `-parallel` counts tests, whether they have one idle node or 16 busy ones.
