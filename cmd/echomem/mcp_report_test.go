@@ -19,3 +19,15 @@ func TestAReportThatIsRepeatedIsOneClaim(t *testing.T) {
 	ann.call("retract", object{"parent": first}, "Count 0")
 	ann.call("report", call, "Published 0 claims", "left out")
 }
+
+func TestAReportTakesItsProjectFromTheProjectsFile(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	dir := t.TempDir()
+	for name, text := range map[string]string{"log": "sum.c:3:30: runtime error: division by zero\n", "sum.c": "", "echomem.toml": `project = "png"`} {
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	ann := connectAgent(t, node, 0, "--files", dir)
+	ann.call("report", object{"file": "log"}, "Count 1")
+	ann.call("report", object{"file": "log", "project": "png", "root": dir}, "Count 1", "in 2 messages")
+}

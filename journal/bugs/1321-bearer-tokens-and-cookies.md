@@ -1,5 +1,7 @@
 # 1321. Bearer tokens and cookies were published
 
+> Superseded in part by [Where its bug is in doubt, a crash's name splits](../design/in-doubt-a-name-splits.md).
+
 Found by a model, which planted a secret in 32 messages of a real report.
 
 **How it showed.** `Authorization: Bearer X`, `Cookie: sid=X`, `ENV DB_PASS=X` and `JWT X is not verified` were published whole, if the rule did not speak of a secret either. Web scanners and image checkers quote such lines.

@@ -1,5 +1,7 @@
 # 234: What a program printed before UBSan's line became part of the subject
 
+> Superseded in part by [Where its bug is in doubt, a crash's name splits](../design/in-doubt-a-name-splits.md).
+
 **Found by** a model that tested the importers.
 
 **How it showed.** A program printed `login token=Zq81xKw7` with no line end, and overflowed. The subject was `signed-integer-overflow
@@ -38,5 +40,3 @@ One plain word at the start of a line joins the name. We built one program twice
 | Look for the file on disk | A log is often imported on another machine, and its subject would depend on where. |
 
 **Closed as a limit.** [No log can tell](../design/what-a-log-cannot-say.md). With `--root`, a bare name that is no file there is refused, which changes no subject.
-
-The case is `test/open/234-a-word-runs-into-ubsans-line.py`.

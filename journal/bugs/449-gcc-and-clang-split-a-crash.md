@@ -1,5 +1,7 @@
 # 449: One crash was two findings, for gcc and for clang
 
+> Superseded in part by [Where its bug is in doubt, a crash's name splits](../design/in-doubt-a-name-splits.md).
+
 **Found by** a model that tested the importers.
 
 **How it showed.** gcc printed `peek`, `get` and `operator()` where clang printed `png::peek(char*, int)`, `(anonymous namespace)::Reader::get(int)`

@@ -1,5 +1,7 @@
 # 893. An inlined crate made the program's own crate a library
 
+> Superseded in part by [Where its bug is in doubt, a crash's name splits](../design/in-doubt-a-name-splits.md).
+
 **Found by** a model that tested the fix for [804](804-stackless-panic-in-a-crate-joins-bugs.md), which caused it. With no debug data, one panic in a dependency's inlined function was a finding for each binary that reached it.
 
 **Cause.** The top frame was taken to be of the site's crate. After inlining it is the caller's.

@@ -1,5 +1,7 @@
 # A crash's name depends on the log alone
 
+> Superseded in part by [Where its bug is in doubt, a crash's name splits](in-doubt-a-name-splits.md).
+
 **The problem.** gcc prints a C++ function that only its own file can call with no scope, and clang prints all of it. To make the two meet, the importer compared a crash with the node's findings.
 That was 490 lines, and a name then depended on what had arrived: across a split, one log counted in two findings ([700](../bugs/700-a-copy-across-a-split.md)). Go's closures ([744](../bugs/744-an-inlined-closure-has-two-names.md)) and gcc's operators ([772](../bugs/772-static-functions-in-capital-namespaces-join.md)) split by build all the same.
 

@@ -1,5 +1,7 @@
 # What a log or a report cannot say
 
+> Superseded in part by [Where its bug is in doubt, a crash's name splits](in-doubt-a-name-splits.md).
+
 For each of these bugs, two histories give the importer the same bytes and need different answers. A model that had not written the arguments tried to refute each. All stand but one half of 449.
 The first four remedies were run on the real builds of the bugs' own cases, and gave the right counts. The attempts below were reasoned, and not built.
 

@@ -22,7 +22,7 @@ func saved(t *testing.T, name string) string {
 
 func mustRead(t *testing.T, text string) (log *Log, names []string) {
 	t.Helper()
-	log, err := Read(strings.NewReader(text), Options{HasFile: func(name string) bool { return slices.Contains([]string{"a.c", "b.c", "ub.c", "crash.cc"}, name) }})
+	log, err := Read(strings.NewReader(text), Options{Project: "png", HasFile: func(name string) bool { return slices.Contains([]string{"a.c", "b.c", "ub.c", "crash.cc"}, name) }})
 	if err != nil {
 		t.Fatalf("%.200q: %v", text, err)
 	}
@@ -69,7 +69,7 @@ func TestSavingAgainChangesNothing(t *testing.T) {
 		"colour":      strings.ReplaceAll(text, "ERROR: ", "\x1b[1m\x1b[31mERROR: \x1b[0m"),
 		"no last end": strings.TrimSpace(text),
 	} {
-		got, err := Read(iotest.OneByteReader(strings.NewReader(text)), Options{})
+		got, err := Read(iotest.OneByteReader(strings.NewReader(text)), Options{Project: "png"})
 		if err != nil {
 			t.Fatal(err)
 		}

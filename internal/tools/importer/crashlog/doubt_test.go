@@ -69,7 +69,7 @@ func TestANameSaysWhoFreedOrAllocatedTheMemory(t *testing.T) {
 	wantNames(t, withStack(log, "freed", "in at /w/row.c:1", entry), fault, "")
 }
 
-func TestALocalMethodKeepsItsClass(t *testing.T) {
+func TestALocalFunctionKeepsItsClassOrAnUnusualNamespace(t *testing.T) {
 	const anonymous = "(anonymous namespace)::"
 	for signature, want := range map[string]string{
 		anonymous + "Reader::get(int)":                           "Reader::get",
@@ -78,6 +78,9 @@ func TestALocalMethodKeepsItsClass(t *testing.T) {
 		"png::load(int)::local::get()":                           "local::get",
 		"png::Row::get(" + anonymous + "Key)":                    "Row::get",
 		"png::" + anonymous + "get(int)":                         "get",
+		"tga::get(int)":                                          "tga::get",
+		"a::get(int)":                                            "get",
+		"tga::" + anonymous + "get(int)":                         "tga::get",
 		"png::get(" + anonymous + "Key)":                         "get",
 		"png::load(int)::{lambda(int)#1}::operator()(int) const": "operator()",
 	} {
@@ -146,6 +149,7 @@ func TestAHangIsNamedByAllTheProgramsGoroutines(t *testing.T) {
 	waits, flush, queue := goroutine(1, goMain), "main.flush /w/cache.go", "main.queue /w/queue.go"
 	const both = "deadlock cache.go main.flush / main.go main.main / queue.go main.queue"
 	wantNames(t, asleep+waits, "deadlock main.go main.main", "")
+	wantNames(t, strings.Replace(asleep, "-", "\u2013", 1)+waits, "deadlock main.go main.main", "")
 	wantNames(t, asleep+waits+goroutine(7, flush)+goroutine(8, queue), both, "deadlock main.go main.main")
 	wantNames(t, asleep+waits+goroutine(5, queue)+goroutine(6, flush)+goroutine(7, queue)+goroutine(8, queue)+"exit status 2\n"+goroutine(9, "main.other /w/o.go"), both, "deadlock main.go main.main")
 

@@ -188,8 +188,11 @@ func startGoSignal(m []string) *report {
 	return startGo(m[2], m[0])
 }
 
+// plainDashes undoes what a word processor does to a pasted log.
+var plainDashes = strings.NewReplacer("\u2013", "-", "\u2014", "-")
+
 func startGoFatal(m []string) *report {
-	if message := goThrow().FindString(m[1]); message != "" {
+	if message := goThrow().FindString(plainDashes.Replace(m[1])); message != "" {
 		r := startGo(kindOf(message), "fatal error: "+message)
 		r.hangs = r.kind == deadlocked
 		return r

@@ -1,6 +1,7 @@
 package crashlog
 
 import (
+	"slices"
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
@@ -9,6 +10,7 @@ import (
 // gcc names a C++ function that only its own file can call without any scope, and clang gives all of it. The two
 // meet only if clang's scope goes, so wherever gcc may have left it out a function is known by its file and bare name.
 // A method keeps its class all the same, since Reader::get and Writer::get are often in one file and have the same callers.
+// So does a function keep a namespace that the rest of its stack does not give.
 
 // A linkage says which files can call a C++ function, as far as its signature tells.
 type linkage int
@@ -96,7 +98,10 @@ func (by naming) spell(own []frame, at []int, recursion bool) {
 			f.function, f.bare = f.closure, true
 			continue
 		}
-		f.function = f.sharedName(caller, direct)
+		keepsNamespace := by.current() && !recursion && by.inOtherNamespace(*f, own[i+1:])
+		if !keepsNamespace {
+			f.function = f.sharedName(caller, direct)
+		}
 		if by.current() && f.provided != "" {
 			f.function = f.provided
 		}
@@ -110,7 +115,7 @@ func (by naming) spell(own []frame, at []int, recursion bool) {
 		if direct && caller.file != f.file && !recursion { // it is taken to be public, but a recursion has no one caller
 			continue
 		}
-		if f.linkage == maybeStatic {
+		if f.linkage == maybeStatic && !keepsNamespace {
 			_, f.function = splitScope(f.function)
 		}
 		f.bare = !strings.Contains(f.function, "::")
@@ -120,6 +125,20 @@ func (by naming) spell(own []frame, at []int, recursion bool) {
 			own[i].function = f.class + "::" + f.function
 		}
 	}
+}
+
+// inOtherNamespace reports a function whose namespace nothing else gives: not the project's name, nor its file's, nor a caller.
+// Without it, tga::open and pcx::open of one file would be one function.
+func (o Options) inOtherNamespace(f frame, callers []frame) bool {
+	if f.linkage == anyFile || f.class != "" {
+		return false
+	}
+	scope, _ := splitScope(f.function)
+	stem, _, _ := strings.Cut(baseName(f.file), ".")
+	outermost, _, _ := strings.Cut(scope, "::")
+	inScope := func(caller frame) bool { return strings.HasPrefix(caller.function, scope+"::") }
+	isGiven := o.isProject(outermost) || outermost == stem || slices.ContainsFunc(callers, inScope)
+	return !isGiven && !strings.HasSuffix(scope, "lambda")
 }
 
 // callerOf returns the program's next frame, if there is one, and whether no library lies between the two.
