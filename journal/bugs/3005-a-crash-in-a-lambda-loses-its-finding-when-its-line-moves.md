@@ -29,4 +29,4 @@ We built both with gcc and with clang, under AddressSanitizer. With the process 
 | With its maker, from the library's frame | gcc prints `main(int, char**)::<lambda()>` for both. |
 | clang's `$_1` | It outlasts an added line, but not an added lambda. gcc has no such number, so every such crash would split by compiler. |
 
-A split loses a witness and a join invents one, so the line stays. `echomem same` joins the two findings. The case is `test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py`.
+A split loses a witness and a join invents one, so the line stays. `echomem same` joins the two findings. The manual has it as a limit.

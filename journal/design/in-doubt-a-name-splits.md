@@ -63,7 +63,7 @@ The one with the project's name is the program's, wherever it lies. Requiring `-
 So the type goes only if the source file is named after the trait or its module, and not after the type's. With both in one file the bug still splits by mangling.
 **This is the one new way to join:** two impls for the program's own types, written in the trait's file, with the same callers. No log tells them from a provided method.
 
-**234.** Output can run into the file's name of a UBSan line that has no stack. Six patterns guessed whether it had. They are gone: a bare name is refused, unless the root has that file. `echomem.toml` marks the root, so that takes no flag.
+**234.** Output can run into the file's name of a UBSan line that has no stack. Five patterns guessed whether it had. They are gone: a bare name is refused, unless the root has that file. `echomem.toml` marks the root, so that takes no flag.
 
 ## Old findings
 
@@ -72,6 +72,7 @@ A report that the old finding holds is sent there, where it is a copy. Runs are 
 
 We published 0.5.0's requests for 1,126 logs, and imported the same logs as another agent. None of the 595 counts changed. Six findings began, for the logs that 0.5.0 had refused.
 The price is that the import reads an old finding's claims, and that 0.5.0's spelling stays in the code. That of 0.4.0 has gone.
+Naming each report three ways, and reading its later stacks, takes 9.8 to 11.2 s of CPU for 40 MB of reports, against 6.0 to 7.0 s (two runs each, on a busy machine).
 
 ## Messages (1321)
 

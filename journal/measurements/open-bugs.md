@@ -15,10 +15,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [K6b](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two machines of three lose their stores and their manifests, an export to a new name succeeds without a claim that only they held. | [K6b](../../test/open/K6b-an-export-succeeds-after-two-machines-are-lost.py) |
 | Loss | [K7b](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if every node's disk is replaced meanwhile. | [K7b](../../test/open/K7b-a-backdated-claim-is-missed-once-every-disk-is-replaced.py) |
 | Loss | [6023](../bugs/6023-a-power-cut-takes-the-list-of-stored-claims.md) | A power cut takes the list of stored claims, so an export passes without a claim that got 201 | [6023](../../test/open/6023-a-power-cut-takes-the-list-of-stored-claims.py) |
-| Hole | [1321](../bugs/1321-bearer-tokens-and-cookies.md) | An import publishes a password that nothing in a report's message calls one. | [1321](../../test/open/1321-an-import-publishes-a-secret-that-reads-as-a-word.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
 | Hole | [1522c](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a backup folder's dictionary after they have expired and their snapshot is forgotten. | [1522c](../../test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py) |
-| Wrong answer | [3005](../bugs/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.md) | A crash in or beneath a C++ lambda that a library calls becomes another finding when a line is added above it. | [3005](../../test/open/3005-a-crash-in-a-lambda-loses-its-finding-when-its-line-moves.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
 | Wrong answer | [4190](../bugs/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md) | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
@@ -26,17 +24,14 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [466](../bugs/466-one-folder-imported-at-once.md), [702](../bugs/702-piped-reports-imported-at-once.md) | Agents that race through the same files each count, with a command for each file, a long or late pipe, or an import of over an hour (old promise K25). | [466](../../test/open/466-racing-imports-each-count.py) |
 | Wrong answer | [332](../bugs/332-backdated-copy.md), [331](../bugs/331-copy-with-an-equal-time.md) | A copy of another agent's run counts as a second witness if it is backdated, or has the same time across a split, and the author has another run (old promise C14). | [332](../../test/open/332-a-backdated-copy-counts.py) |
 | Wrong answer | [432](../bugs/432-named-run-and-its-copy.md) | One file counts 2 if its copy is imported before its author imports it with `--run`. | [432](../../test/open/432-a-copy-that-comes-first-counts.py) |
-| Wrong answer | [449](../bugs/449-gcc-and-clang-split-a-crash.md), [772](../bugs/772-static-functions-in-capital-namespaces-join.md) | Two bugs are one finding, which invents a witness, for `Reader::get` and `Writer::get`, or `tga::open` and `pcx::open`, in one file with the same callers. 0.3.0 kept the second pair apart, and the first with clang's logs. | [449](../../test/open/449-methods-of-one-name-are-one-bug.py) |
 | Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A machine that resumes with its clocks unmoved gives 404 at full `connected` for a claim that was stored in its pause. | [309](../../test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py) |
 | Wrong answer | [K12](../bugs/K12-a-copy-of-an-expired-report-counts.md) | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
 | Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | [1200](../../test/open/1200-excerpts-of-one-process-count-twice.py) |
 | Wrong answer | [K13](../bugs/K13-a-lab-that-is-not-finalized-keeps-old-counts.md) | A lab that has not run `upgrade finalize` keeps the wrong counts of the release that made it. | [K13](../../test/open/K13-a-lab-that-is-not-finalized-keeps-old-counts.py) |
-| Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | [755](../../test/open/755-a-replaced-module-splits-one-crash.py) |
 | Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
 | Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | [166](../../test/open/166-a-cut-off-nodes-relay-brings-a-claim-back.py) |
 | Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
 | Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | [1400](../../test/open/1400-an-old-import-undoes-a-retraction-that-its-node-lacks.py) |
-| Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | [234](../../test/open/234-a-word-runs-into-ubsans-line.py) |
 | Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
 | Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
