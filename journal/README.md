@@ -86,15 +86,16 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Attachments](design/attachments.md)
 - [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md) (superseded)
 - [Drawing a lineage](design/drawing-lineage.md)
+- [Where its bug is in doubt, a crash's name splits](design/in-doubt-a-name-splits.md)
 - [Gaps between the interfaces](design/interface-gaps.md)
 - [Keeping a live page honest](design/live-page.md)
-- [A crash's name depends on the log alone](design/names-from-the-log-alone.md)
+- [A crash's name depends on the log alone](design/names-from-the-log-alone.md) (superseded)
 - [Publishing only what is listed](design/publishing-only-what-is-listed.md)
 - [The guard against recalled facts](design/recalled-facts.md)
 - [What makes two crashes one finding](design/sanitizer-logs.md) (superseded)
 - [What makes two SARIF results one finding](design/sarif-identity.md)
 - [Sharing out verifications](design/sharing-out-verifications.md)
-- [What a log or a report cannot say](design/what-a-log-cannot-say.md)
+- [What a log or a report cannot say](design/what-a-log-cannot-say.md) (superseded)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
 
 ### Measuring speed
@@ -439,7 +440,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [231: Passwords in ordinary URLs were published](bugs/231-passwords-in-urls.md)
 - [232: A secret was published although its rule said that it finds passwords](bugs/232-secret-rule-not-recognised.md)
 - [233: A secret in quotes, or in a snippet, was published](bugs/233-quoted-or-shown-secret.md)
-- [234: What a program printed before UBSan's line became part of the subject](bugs/234-output-runs-into-ubsans-line.md)
+- [234: What a program printed before UBSan's line became part of the subject](bugs/234-output-runs-into-ubsans-line.md) (superseded)
 - [235: A UBSan report took any later stack in the log](bugs/235-ubsan-takes-a-later-stack.md)
 - [236: A program's own log line was published as a fault](bugs/236-own-log-line-taken-for-a-fault.md)
 - [237: Respelling made a whole token of one that had passed the guard](bugs/237-respelling-completes-a-token.md)
@@ -550,7 +551,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [446: A project's own folder named `sysdeps` merged crashes](bugs/446-own-folder-taken-for-libc.md)
 - [447: A project's own `read` or `recv` merged crashes](bugs/447-own-function-taken-for-libc.md)
 - [448: Objective-C methods lost their names](bugs/448-objective-c-methods.md)
-- [449: One crash was two findings, for gcc and for clang](bugs/449-gcc-and-clang-split-a-crash.md)
+- [449: One crash was two findings, for gcc and for clang](bugs/449-gcc-and-clang-split-a-crash.md) (superseded)
 - [450: Listing a submodule renamed every finding](bugs/450-submodule-renames-findings.md)
 - [451: One repository or image got two names](bugs/451-two-names-for-one-project.md)
 - [452: A tool's name kept its version](bugs/452-tool-name-keeps-its-version.md)
@@ -717,7 +718,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [752. Runs that share a process id counted once](bugs/752-runs-that-share-a-pid.md)
 - [753. Importing a whole log again could undo a retraction](bugs/753-import-again-undoes-a-retraction.md)
 - [754. A piped copy of a growing log counted again](bugs/754-piped-copy-takes-a-held-run.md)
-- [755. A vendored build split a Go crash in a dependency](bugs/755-vendored-build-splits-one-crash.md)
+- [755. A vendored build split a Go crash in a dependency](bugs/755-vendored-build-splits-one-crash.md) (superseded)
 - [760. A pager that was moved in a split took the far side's state for a later one](bugs/760-pager-takes-the-far-side-for-a-successor.md)
 - [761. A pager with the state file of 0.2.0 paged a false fall](bugs/761-upgraded-pager-pages-a-false-fall.md)
 - [762. `--from now` paged a false fall and rise of a conclusion whose roots were dated ahead](bugs/762-from-now-and-roots-dated-ahead.md)
@@ -781,7 +782,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [890. An XPath was masked as a password](bugs/890-xpath-is-masked-as-a-password.md)
 - [891. A leak with a whole stack was refused](bugs/891-whole-leak-stack-is-refused.md)
 - [892. A vendored build split a dependency's panic again](bugs/892-vendored-goroutine-splits-again.md)
-- [893. An inlined crate made the program's own crate a library](bugs/893-inlined-crate-makes-the-program-a-library.md)
+- [893. An inlined crate made the program's own crate a library](bugs/893-inlined-crate-makes-the-program-a-library.md) (superseded)
 - [894. Panics in two crates were one finding](bugs/894-two-crates-share-a-site.md)
 - [895. Static and shared builds split one crash](bugs/895-static-and-shared-split-one-crash.md)
 - [896. Overlapping imports of one job count twice after a retraction](bugs/896-overlapping-import-of-one-job-counts-twice.md)
@@ -833,7 +834,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [1303. Disks that filled together could still stop reads](bugs/1303-disks-that-fill-together-stop-reads.md)
 - [1304. A lab that loses every disk in the middle of an upgrade begins again](bugs/1304-total-loss-in-a-mixed-lab.md)
 - [1320. A void took honest claims of the same date](bugs/1320-a-void-took-honest-claims-of-the-same-date.md)
-- [1321. Bearer tokens and cookies were published](bugs/1321-bearer-tokens-and-cookies.md)
+- [1321. Bearer tokens and cookies were published](bugs/1321-bearer-tokens-and-cookies.md) (superseded)
 - [1340. The scrubber read past the head, and took a sound index for corrupt](bugs/1340-the-scrubber-read-past-the-head.md)
 - [1341. Damage leaves an expired claim pending for good](bugs/1341-damage-leaves-an-expired-claim-pending.md)
 - [1390. `--from now` beside a wiped node skips a backdated finding](bugs/1390-from-now-beside-a-wiped-node.md)
