@@ -73,6 +73,9 @@ func newRestoreCommand() *cobra.Command {
 
 func (s *session) printRestored(r backup.Restored) {
 	s.print("Restored %s and %s (%d new to the node).", terminal.Plural(r.Accepted, "block"), terminal.Plural(r.Records, "record"), r.NewRecords)
+	if r.Pending > 0 {
+		s.print("Pending, for lack of a parent: %d.", r.Pending)
+	}
 }
 
 func (s *session) abandonRestores() error {
@@ -128,7 +131,10 @@ func (b *backups) restore(latest bool) error {
 	if r.LostRecords > 0 {
 		b.note("warning: records are lost, so what they voided, revoked or withheld may count or show again; sign those anew")
 	}
-	if r.Whole {
+	if r.Whole && r.RefusedPending+int64(r.LostPages) > 0 {
+		return fmt.Errorf("every accepted claim is restored, but not every pending one: %d refused, and %s of them damaged.\n"+
+			"If the node's pool is full, restore through another node too, or try --latest", r.RefusedPending, terminal.Plural(r.LostPages, "file"))
+	} else if r.Whole {
 		return nil
 	}
 	return fmt.Errorf("the backup may not be wholly restored, so counts may be too high or too low: at least %d unreadable, %d without their parents, %d refused.\n"+

@@ -65,6 +65,7 @@ var access = map[string]callers{
 	"GET /v1/backup":                   readers,
 	"GET /v1/backup/slices":            readers,
 	"GET /v1/backup/keys":              readers,
+	"GET /v1/backup/pool":              readers,
 	"POST /v1/backup/frames":           readers,
 	"GET /v1/backup/dictionaries/{id}": readers,
 

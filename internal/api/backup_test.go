@@ -4,12 +4,17 @@ import (
 	"context"
 
 	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh/pools"
 )
 
 func (*fakeMesh) PlaceHold(context.Context, string, manifest.Clocks) bool { return true }
 func (*fakeMesh) EndHold(context.Context, string) bool                    { return true }
 
 func (*fakeMesh) ServeBackup(context.Context, manifest.BackupRun) {}
+
+func (*fakeMesh) ReadPool(context.Context, string, uint32) (pools.Page, error) {
+	return pools.Page{}, nil
+}
 
 func (*fakeMesh) TakeBookmarks([]manifest.Bookmark) {}
 

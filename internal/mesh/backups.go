@@ -8,6 +8,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/backupruns"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
+	"tallowreach.example/echomem/internal/mesh/pools"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -53,6 +54,26 @@ func (m *Mesh) ServeBackup(ctx context.Context, run manifest.BackupRun) {
 	m.input(func(now time.Duration) { m.machine.BackupRuns(now).Serve(run) })
 	if run.Saved {
 		m.await(ctx, m.machine.BackupRunKept)
+	}
+}
+
+// ReadPool is pools.Read.
+func (m *Mesh) ReadPool(ctx context.Context, node string, from uint32) (pools.Page, error) {
+	var page pools.Page
+	ended := make(chan error, 1)
+	m.input(func(now time.Duration) {
+		m.machine.Pools(now).Read(node, from, func(got pools.Page, err error) {
+			page = got
+			ended <- err
+		})
+	})
+	select {
+	case err := <-ended:
+		return page, err
+	case <-ctx.Done():
+		return pools.Page{}, ctx.Err()
+	case <-m.ctx.Done():
+		return pools.Page{}, m.ctx.Err()
 	}
 }
 

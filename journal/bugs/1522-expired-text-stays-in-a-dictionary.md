@@ -41,4 +41,9 @@ Each made the case hold. We measured a folder of 30,000 claims with sentences of
 The first adds a copy of the lab at each drop, and makes a run that is meant for every few minutes take a core-hour at 200 million claims. The second triples every backup, and does nothing for the dictionaries that a folder already has.
 A folder that fills its disk saves nothing more, so neither was kept.
 
-Its case is `test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py`.
+### Packing afresh once in each period
+
+Both attempts paid at each drop. Now a forget asks the next run to fetch everything, if the folder was last packed before what is being forgotten and its horizon has moved since. Each snapshot records both.
+That also takes expired claims out of the packs that they shared with others. The run does so only if its node's bookmarks prove that it has lost nothing, or the new snapshot would pass for whole. Otherwise the request stands.
+The text then lasts two periods at most, for one more copy of the lab in each. A folder that is never forgotten from never pays.
+Tests: `TestForgettingTakesTextThatExpiredAfterItWasSaved` and `TestNoFolderIsPackedAfreshFromANodeThatHasLostClaims`.

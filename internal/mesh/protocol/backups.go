@@ -6,6 +6,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/backupruns"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
+	"tallowreach.example/echomem/internal/mesh/pools"
 )
 
 // Bookmarks begins an input to that part.
@@ -33,6 +34,12 @@ func (m *Machine) outlastsDisk(saved, shared bool) bool {
 func (m *Machine) labTime() time.Time {
 	now, _ := m.clocks.Earliest()
 	return now
+}
+
+// Pools begins an input to that part.
+func (m *Machine) Pools(now time.Duration) *pools.Table {
+	m.observe(now)
+	return m.pools
 }
 
 // Holds begins an input to that part.

@@ -37,6 +37,9 @@ type Added struct {
 	// New is how many claims it fetched, and Bytes how much it wrote.
 	New   int64 `json:"new"`
 	Bytes int64 `json:"bytes"`
+	// Pending counts the claims that it found waiting for a parent, and UnreadPools names the nodes where it could not look.
+	Pending     int      `json:"pending"`
+	UnreadPools []string `json:"unread_pools,omitempty"`
 	// Lost is set if the node lacks claims of the last run that are not known to have expired.
 	Lost bool `json:"lost"`
 	// MayHaveExpired is set if all of those are from before its horizon.
@@ -99,7 +102,12 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	if willDo := last && !r.Repair && !r.AssumeExpired && s.After > *r.found && s.Root.Lacking == 0; !willDo {
 		s.Version, s.Lab, s.After = snapshotVersion, start.Lab, lastNumber(earlier)
 		r.packing, _ = f.dictionary(s.Packing, nil) // another will do
-		err = r.settle(ctx, &s)
+		if exists(f.path(repackFile)) {
+			r.repackOf = new(s.Packed)
+		}
+		if err = r.addPools(ctx, &s); err == nil {
+			err = r.settle(ctx, &s)
+		}
 	}
 	if err == nil && r.Repair {
 		err = f.mendCopies(ctx)
@@ -113,6 +121,9 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	}
 	defer endTurn()
 	file, err := f.commit(&s, earlier)
+	if err == nil {
+		err = r.endRepack(&s)
+	}
 	if err == nil && r.asOf != "" && !r.behind { // nodes that have more would take it all for saved
 		err = r.folder.announce(ctx, r.node, s.Lab, r.asOf, true)
 	}
@@ -121,7 +132,7 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	}
 	lost := s.Root.Lacking > 0
 	return Added{
-		Snapshot: describe(file, &s), New: r.fetched, Bytes: f.written,
+		Snapshot: describe(file, &s), New: r.fetched, Bytes: f.written, Pending: r.pending, UnreadPools: r.unread,
 		Lost: lost, MayHaveExpired: lost && !r.lacksYoung.Load(), LostRecords: s.LacksRecords, Outdated: r.outdated,
 	}, nil
 }
@@ -157,7 +168,6 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	}
 	s.Node, s.Time, s.LabTime = status.Node, time.Now().UnixMicro(), start.Time.UnixMicro()
 	r.asOf, r.began, r.horizon = start.AsOf, start.Horizon, s.Horizon
-	r.repacks = start.Horizon != 0
 	r.behind = start.Lost || status.State != client.Ready
 	if err := r.folder.announce(ctx, r.node, s.Lab, r.asOf, false); err != nil {
 		return err
@@ -165,6 +175,7 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	if r.proven, err = r.proves(ctx, s, start.Bookmarks); err != nil {
 		return err
 	}
+	r.beginAfresh(s)
 	r.lacksYoung.Store(false)
 	expected := r.fetched + int64(status.Claims) - int64(s.Root.Claims)
 	r.progress = func(done int64) { r.Progress(done, max(done, expected)) }

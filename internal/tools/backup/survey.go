@@ -21,6 +21,8 @@ type survey struct {
 	uses, spares []*use
 	byPlace      map[place]*use
 	retractions  []parcel.Key
+	// pages are the files of their pending claims, the newest snapshot's first.
+	pages []string
 	// horizon is the highest of any, and unsteady that of any which is not Steady.
 	horizon, unsteady uint64
 	// claims is the number in the largest.
@@ -64,6 +66,9 @@ func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 		for _, name := range one.Records {
 			s.files[name.file(records)] = true
 		}
+		for _, name := range slices.Concat(slices.Collect(maps.Values(one.Pools))...) {
+			s.addPage(name.file(pools))
+		}
 		if !one.Packing.IsZero() {
 			s.files[dictionaryFile(one.Packing)] = true
 		}
@@ -77,6 +82,12 @@ func (f *Folder) survey(ctx context.Context, files []string) (*survey, error) {
 	slices.SortFunc(s.retractions, parcel.Key.Compare)
 	s.retractions = slices.Compact(s.retractions)
 	return s, nil
+}
+
+func (s *survey) addPage(file string) {
+	if !s.files[file] {
+		s.files[file], s.pages = true, append(s.pages, file)
+	}
 }
 
 // A walker adds one snapshot after another to a survey, the newest first.
@@ -130,7 +141,7 @@ func (s *survey) filesOf(kind string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.files)), func(file string) bool { return !isKind(file, kind) })
 }
 
-// salvage makes a blind survey that of every section and record in the folder, whoever names them.
+// salvage makes a blind survey that of every section, page and record in the folder, whoever names them.
 func (s *survey) salvage() error {
 	files, err := s.folder.list(records)
 	if err != nil {
@@ -138,6 +149,12 @@ func (s *survey) salvage() error {
 	}
 	for _, file := range files {
 		s.files[file] = true
+	}
+	if files, err = s.folder.list(pools); err != nil {
+		return err
+	}
+	for _, file := range files {
+		s.addPage(file)
 	}
 	s.uses = nil
 	files, err = s.folder.list(packs)

@@ -122,7 +122,7 @@ func (s *survey) eachFile(ctx context.Context, fn func(file string) error) error
 
 // mendCopies writes again each damaged file that has a sound twin.
 func (f *Folder) mendCopies(ctx context.Context) error {
-	for _, kind := range []string{dictionaries, records, trees, snapshots} {
+	for _, kind := range []string{dictionaries, records, pools, trees, snapshots} {
 		files, err := f.list(kind)
 		for i := 0; i < len(files) && err == nil; i++ {
 			if content, damage := f.read(files[i]); damage == nil {
