@@ -162,6 +162,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md)
 - [How a backup tells a lost claim from an expired one](design/lost-or-expired.md)
 - [A pager that can be killed and moved](design/paging.md)
+- [Pending claims in a backup](design/pending-claims-in-a-backup.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
 - [Halving the operator's pages](design/the-operators-pages.md)
