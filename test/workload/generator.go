@@ -147,6 +147,7 @@ func (g *generator) next(node, agent int) (httpapi.Request, known) {
 		g.mention(&request)
 		g.nameReportAndKey(&request)
 		g.nameBuild(&request)
+		request.Copy = g.Copies && request.Kind == httpapi.Observe && request.Run == "" && g.made%3 == 0
 	}
 	c.subject, c.verdict = cmp.Or(request.Subject, c.subject), request.Verdict
 	return request, c
