@@ -175,11 +175,3 @@ func TestAnUpgradeWaitsOnlyForTheSlotsThatAreFilled(t *testing.T) {
 	r.AwaitReady(slot)
 	same(t, "the level", levelOf(agentOf(t, r.Lab, slot, 0)), level(t)+1)
 }
-
-func TestALabOfTheLastReleaseTakesNoEphemeralNode(t *testing.T) {
-	lengthy.Test(t)
-	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: 1, Binary: lab.ReleasedBinary(t)})
-	l.Binary = lab.Binary(t)
-	wantRefusal(t, l, 0, "feature level 3", "enrol", "node", "spot", "--ephemeral", "--agents", "a", "--authority", filepath.Join(l.Dir, "authority.key"))
-}

@@ -37,7 +37,7 @@ func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 		older  string
 		report func(run string) string
 	}{
-		"address": {lab.ReleasedBinary(t), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"a.c"},"region":{"startLine":9}},"logicalLocations":[{"name":"//ann:plum@db"}]}`)},
+		"address": {lab.BinaryOf(t, lab.Level2Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"a.c"},"region":{"startLine":9}},"logicalLocations":[{"name":"//ann:plum@db"}]}`)},
 		"host":    {lab.BinaryOf(t, lab.Level3Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"https://q7d2m9x4k1z8w5t3.hooks.example"}}}`)},
 		"panic":   {lab.BinaryOf(t, lab.Level3Release), panicsOf},
 	} {

@@ -15,27 +15,6 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-func TestTheLastReleasesImportUndoesNoRetraction(t *testing.T) {
-	t.Parallel()
-	older, newer, log := lab.ReleasedBinary(t), lab.Binary(t), filepath.Join(t.TempDir(), "log")
-	must(t, os.WriteFile(log, []byte("==7==ERROR: AddressSanitizer: heap-buffer-overflow on address 0x60\n#0 0x55aa00001014 in main a.c:3\n"), 0o600))
-	l := lab.Up(t, lab.Plan{Nodes: 1})
-	a, other := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
-	for n, runs := range [][2]string{{"", ""}, {"job", ""}, {"job", "job"}} {
-		project := fmt.Sprintf("history%d.", n)
-		count := func() int { return a.list("/v1/findings", "prefix", project).Findings[0].Count }
-		var imported struct{ Claims []struct{ ID string } }
-		l.Binary = newer
-		must(t, json.Unmarshal(l.MustRun(a.Client, "import", log, "--project", project, "--run="+runs[0], "--json"), &imported))
-		l.MustRun(a.Client, "retract", imported.Claims[0].ID)
-		l.Binary = older
-		l.MustRun(a.Client, "import", log, "--project", project, "--run="+runs[1])
-		same(t, "the count of "+project, count(), 0)
-		l.MustRun(other.Client, "import", log, "--project", project)
-		same(t, "that count with another agent's import", count(), 1)
-	}
-}
-
 func TestAMixedLabThatLostEveryDiskWaitsForItsRestore(t *testing.T) {
 	t.Parallel()
 	for upgraded := 1; upgraded <= 2; upgraded++ {

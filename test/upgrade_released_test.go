@@ -22,23 +22,21 @@ func TestALabOfTheLastReleaseRollsToThisOne(t *testing.T) {
 	lengthy.Test(t)
 	parallelUnlessLong(t)
 	lab.Isolate(t, func() {
-		rollingUpgrade(t, sized(6, 24), lab.BinaryOf(t, lab.Level3Release), lab.Binary(t), 3, level(t), func(*roller) {})
+		rollingUpgrade(t, sized(6, 24), lab.ReleasedBinary(t), lab.Binary(t), 4, level(t), func(*roller) {})
 	})
 }
 
-func TestALabOfTheReleaseBeforeRollsToThisOne(t *testing.T) {
-	lengthy.Test(t)
-	parallelUnlessLong(t)
-	lab.Isolate(t, func() {
-		rollingUpgrade(t, sized(6, 24), lab.ReleasedBinary(t), lab.Binary(t), 2, level(t), func(*roller) {})
-	})
-}
-
-// Each change of program rebuilds the index.
+// A change of program may rebuild the index.
 func TestACollectedNodeKeepsItsTrustAndItsStreamsThroughAnUpgrade(t *testing.T) {
-	lengthy.Test(t)
 	t.Parallel()
-	older, newer := lab.ReleasedBinary(t), lab.Binary(t)
+	t.Run("from the last release, and back", func(t *testing.T) { upgradeCollected(t, lab.LastRelease, "72h", "24h") })
+	t.Run("from before the manifest", func(t *testing.T) { upgradeCollected(t, lab.Level2Release, "72h") })
+}
+
+// upgradeCollected has a round for each policy. Between two, the node goes back to the release.
+func upgradeCollected(t *testing.T, release string, policies ...string) {
+	t.Parallel()
+	older, newer := lab.BinaryOf(t, release), lab.Binary(t)
 	l := lab.Up(t, lab.Plan{Nodes: 1, Binary: older})
 	ada, bo := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
 	changeTo := func(binary string) {
@@ -61,7 +59,7 @@ func TestACollectedNodeKeepsItsTrustAndItsStreamsThroughAnUpgrade(t *testing.T) 
 	for round, age := range []time.Duration{96 * time.Hour, 48 * time.Hour} {
 		old = append(old, ada.publish(dated(observation(fmt.Sprint("old ", round)), age)))
 	}
-	for round, keep := range []string{"72h", "24h"} {
+	for round, keep := range policies {
 		paged := confirm(fmt.Sprint("paged ", round))
 		retain(l, time.Second, "--claims", "1", "--at-least", keep)
 		awaitExpired(t, l, old[round].ID, 0)
@@ -77,7 +75,7 @@ func TestACollectedNodeKeepsItsTrustAndItsStreamsThroughAnUpgrade(t *testing.T) 
 		same(t, "the feed's next claim", next[httpapi.Claim](t, ada.stream(http.StatusOK, "/v1/feed", feed.LastID)).ID, missed.ID)
 		watch = ada.stream(http.StatusOK, "/v1/watch?min_count=2", watch.LastID)
 		same(t, "what is reported after", []string{next[httpapi.Finding](t, watch).ID, page()}, []string{missed.Finding, missed.Finding})
-		if round == 0 {
+		if round < len(policies)-1 {
 			changeTo(older)
 		}
 	}
@@ -87,6 +85,5 @@ func TestACollectedNodeKeepsItsTrustAndItsStreamsThroughAnUpgrade(t *testing.T) 
 		_, err := os.Stat(filepath.Join(l.NodeDir(0), name))
 		same(t, name+" has gone", os.IsNotExist(err), true)
 	}
-	log := logOf(t, l, 0)
-	same(t, "rebuilds and doubts", []int{strings.Count(log, "another release's format"), strings.Count(log, "older than it was")}, []int{3, 0})
+	same(t, "doubts", strings.Count(logOf(t, l, 0), "older than it was"), 0)
 }

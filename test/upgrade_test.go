@@ -42,12 +42,6 @@ func asRelease(t *testing.T, name string, knows int) []lab.Edit {
 	}
 }
 
-// withoutResolve is a release from before resolve, which cannot even decode one.
-func withoutResolve(t *testing.T) string {
-	return lab.EditedBinary(t, append(asRelease(t, "v-older", 1),
-		lab.Edit{File: "claim/decode.go", Old: "if version < 1 ||", New: "if version < 1 || version == 5 ||"})...)
-}
-
 // fromTheFuture is a release with a level, a frame, a kind of record, and fields in frames and records, that this one lacks.
 func fromTheFuture(t *testing.T) string {
 	return lab.EditedBinary(t, append(asRelease(t, "v-later", level(t)+1), []lab.Edit{
@@ -209,24 +203,6 @@ func (r *roller) worstP99(report *checker.Report) (worst time.Duration) {
 		}
 	}
 	return worst
-}
-
-func TestALabRollsToAReleaseWithResolve(t *testing.T) {
-	lengthy.Test(t)
-	parallelUnlessLong(t)
-	lab.Isolate(t, func() {
-		resolve := func(a agent, code int) httpapi.Reply {
-			seen := get[httpapi.Page](a, "/v1/findings?limit=1").Findings[0]
-			return a.call(code, http.MethodPost, "/v1/claims", object{"kind": "resolve", "finding": seen.ID}, nil)
-		}
-		r := rollingUpgrade(t, sized(6, 24), withoutResolve(t), lab.Binary(t), 1, level(t), func(r *roller) {
-			wantProblem(t, resolve(agentOf(t, r.Lab, 0, 0), http.StatusUnprocessableEntity), http.StatusUnprocessableEntity, "upgrade finalize")
-		})
-		r.Start(r.All()...)
-		awaitWhole(r.Lab)
-		resolve(agentOf(t, r.Lab, 0, 0), http.StatusCreated)
-		r.AwaitAgreed(r.All()...)
-	})
 }
 
 func TestALabRollsToAReleaseThatThisOneKnowsNothingOf(t *testing.T) {

@@ -139,35 +139,6 @@ func TestALabTakesUpZonesAndKeepsToThem(t *testing.T) {
 	agentOf(t, l, 0, 0).publishAs(httpapi.Local, observation("libfoo"))
 }
 
-// The last release must pass over a zone in a peer's address, and open a folder that this one has run in.
-func TestZonesAreAnnouncedBesideTheLastRelease(t *testing.T) {
-	lengthy.Test(t)
-	t.Parallel()
-	released := lab.ReleasedBinary(t)
-	l := lab.Up(t, lab.Plan{Nodes: 3, Binary: released})
-	settings := filepath.Join(l.NodeDir(0), "settings.toml")
-	unplaced, err := os.ReadFile(settings)
-	must(t, err)
-	l.Binary = lab.Binary(t)
-	for node, zone := range []string{"east", "west"} {
-		l.Stop(node)
-		l.Set(node, fmt.Sprintf("zone = %q", zone))
-		l.Start(node)
-		awaitWhole(l)
-	}
-	wantRefusal(t, l, 0, "feature level 3", "zones", "require", "--authority", filepath.Join(l.Dir, "authority.key"))
-
-	l.Kill(0)
-	must(t, os.WriteFile(settings, unplaced, 0o600))
-	l.Binary = released
-	l.Start(0)
-	awaitWhole(l)
-	for _, node := range l.All() {
-		agentOf(t, l, node, 0).publish(observation("libfoo"))
-		same(t, "a complaint in the log", strings.Contains(logOf(t, l, node), "bad record"), false)
-	}
-}
-
 func TestAnImportCountsAsOneCopyUntilAnotherZoneHasIt(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {

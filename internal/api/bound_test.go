@@ -13,7 +13,6 @@ import (
 
 func TestReachRefusesWhatRestsOnAClaimFromBeforeTheHorizon(t *testing.T) {
 	n, horizon := newTestNode(t), lastWeek.Add(time.Hour)
-	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(identity.BoundLevel))))
 	old, young := n.publish(n.ann, dated(observe("old", "v"), lastWeek)), n.publish(n.ann, dated(observe("young", "v"), horizon))
 	made := []client.Request{dated(relay(old.ID), time.Now()), dated(derive("summary", "v", young.ID, old.ID), time.Now())}
 	echo, summary := n.publish(n.bob, made[0]), n.publish(n.bob, made[1])

@@ -11,13 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/identity"
 )
-
-func (n *testNode) atCountingLevel() *testNode {
-	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(identity.CountingLevel))))
-	return n
-}
 
 func writeLines(t *testing.T, changed time.Time, lines ...string) string {
 	path := filepath.Join(t.TempDir(), "lines.jsonl")
@@ -27,14 +21,14 @@ func writeLines(t *testing.T, changed time.Time, lines ...string) string {
 }
 
 func TestAFileFromBeforeTheHorizonIsKnownByAnyOneLine(t *testing.T) {
-	n := newTestNode(t).atCountingLevel()
+	n := newTestNode(t)
 	var lines []string
 	for i := range 20 {
 		lines = append(lines, toJSON(observe(fmt.Sprint("bug ", i), "v")))
 	}
 	path := writeLines(t, lastWeek, lines...)
 	n.importFile(path)
-	kept := n.restartOn(disktest.New()).atCountingLevel()
+	kept := n.restartOn(disktest.New())
 	kept.importText(n.exportLines()[5])
 	finding := must(kept.ann.Claims(t.Context(), client.ClaimQuery{})).Claims[0].Finding
 	equal(t, "the line that is held", finding, claim.FindingOf("bug 5", "v", "").String())
@@ -45,7 +39,7 @@ func TestAFileFromBeforeTheHorizonIsKnownByAnyOneLine(t *testing.T) {
 }
 
 func TestALineKeepsItsDateByOneOfALaterRound(t *testing.T) {
-	n := newTestNode(t).atCountingLevel()
+	n := newTestNode(t)
 	const bad = `{"kind":"none"}` + "\n"
 	for _, between := range []int{0, 1, 9000} {
 		bug := observe(fmt.Sprint("bug ", between), "v")
@@ -61,7 +55,7 @@ func TestALineKeepsItsDateByOneOfALaterRound(t *testing.T) {
 }
 
 func TestNoValueOfLineMakesAResolveNew(t *testing.T) {
-	n := newTestNode(t).atCountingLevel()
+	n := newTestNode(t)
 	for value, refused := range map[string]int{`null`: 0, `""`: 0, `"own"`: 1} {
 		bug := n.publish(n.bob, observe(value, "v"))
 		path := writeLines(t, lastWeek, fmt.Sprintf(`{"kind":"resolve","parents":[%q],"line":%s}`, bug.ID, value))
@@ -73,7 +67,7 @@ func TestNoValueOfLineMakesAResolveNew(t *testing.T) {
 }
 
 func TestAStatementKeepsItsDateThoughNoLineOfItsRoundIsHeld(t *testing.T) {
-	n, finding := newTestNode(t).atCountingLevel(), claim.FindingOf("bug", "v", "").String()
+	n, finding := newTestNode(t), claim.FindingOf("bug", "v", "").String()
 	seen, fix := toJSON(client.Request{Kind: client.Observe, Finding: finding}), toJSON(client.Request{Kind: client.Resolve, Finding: finding})
 	path := writeLines(t, lastWeek, seen+strings.Repeat("\n"+`{"kind":"none"}`, 3999), toJSON(observe("bug", "v")), fix)
 	equal(t, "the sighting and the bad lines", n.importFile(path).Refused, 4000)

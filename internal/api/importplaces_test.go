@@ -26,7 +26,6 @@ var theFix = client.Request{Kind: client.Resolve, Finding: claim.FindingOf("bug"
 
 func newImportingNode(t *testing.T) importingNode {
 	n := newTestNode(t)
-	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(identity.CountingLevel))))
 	return importingNode{n, n.publish(n.ann, observe("bug", "v"))}
 }
 

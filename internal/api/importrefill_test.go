@@ -25,7 +25,7 @@ func (m *refillingMesh) Status() mesh.Status {
 }
 
 func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
-	n := newTestNode(t).atCountingLevel()
+	n := newTestNode(t)
 	regressed := n.publish(n.ann, observe("regressed", "v"))
 	old := writeLines(t, time.Now().Add(-time.Minute), toJSON(observe("fixed", "v")), toJSON(client.Request{Kind: client.Resolve, Parents: []string{regressed.ID}}))
 	n.importFile(old)
@@ -33,7 +33,7 @@ func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
 	n.publish(n.bob, client.Request{Kind: client.Resolve, Parents: []string{fixed.ID}})
 	n.publish(n.bob, observe("regressed", "v"))
 
-	wiped := n.restartOn(disktest.New()).atCountingLevel()
+	wiped := n.restartOn(disktest.New())
 	peers, waits := &refillingMesh{fakeMesh: wiped.mesh}, 0
 	wiped.server.Mesh = peers
 	im := importer.Import{OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, OnWait: func(string) {

@@ -10,7 +10,7 @@ import (
 func TestABadLinkIsRefusedByItsField(t *testing.T) {
 	n := newTestNode(t)
 	wantProblem(t, n.post("/v1/claims", toJSON(client.Same("a", "b", ""))), 422, "same_as") // below its level
-	link := n.atLevel3().publish(n.ann, client.Same("a", "b", ""))
+	link := n.publish(n.ann, client.Same("a", "b", ""))
 	for _, fields := range []string{
 		`"kind":"observe","subject":"a","same_as":""`,
 		`"kind":"observe","subject":"a","same_as":" \u200b"`,
@@ -31,7 +31,7 @@ func TestABadLinkIsRefusedByItsField(t *testing.T) {
 }
 
 func TestALinkIsOneFindingHoweverItIsStated(t *testing.T) {
-	n := newTestNode(t).atLevel3()
+	n := newTestNode(t)
 	first := n.publish(n.ann, client.Same("b", " a", "one stack"))
 	n.publish(n.bob, client.Request{Kind: client.Observe, Finding: first.Finding, Body: "one fix"})
 	must(n.ann.Retract(t.Context(), first.ID, ""))

@@ -44,7 +44,7 @@ func withPagedNode(t *testing.T, threshold client.Threshold, test func(*pagedNod
 		n := &pagedNode{threshold: threshold, state: filepath.Join(t.TempDir(), "state"), stop: func() {}}
 		node := enrolled(t, "dan", "eve")
 		node.keys["joy"] = node.lab.AddCurator("joy", "n0")
-		n.pipedNode = &pipedNode{node.openOn(disktest.New()).atLevel3(), make(chan net.Conn)}
+		n.pipedNode = &pipedNode{node.openOn(disktest.New()), make(chan net.Conn)}
 		n.store.FollowLab(caughtUp{})
 		n.serving.Store(n.server)
 		listener := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { n.serving.Load().ServeHTTP(w, r) })}
@@ -101,7 +101,7 @@ func (n *pagedNode) restart(changes ...func()) {
 	for _, change := range changes {
 		change()
 	}
-	n.testNode = n.openOn(n.disk).atLevel3()
+	n.testNode = n.openOn(n.disk)
 	n.serving.Store(n.server)
 }
 

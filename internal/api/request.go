@@ -45,7 +45,7 @@ func draftOf(data []byte, now time.Time) publish.Draft {
 		d.Finding = new(claim.FindingID)
 		*d.Finding, d.Err = parseFindingID("finding", *r.Finding)
 	}
-	d.Dated, d.Timing, d.ReportName = r.At != nil, r.timing, r.Report
+	d.Dated, d.Timing = r.At != nil, r.timing
 	return d
 }
 

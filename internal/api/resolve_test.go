@@ -2,40 +2,18 @@ package api
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/publish"
 )
 
 func resolve(parent string) client.Request {
 	return client.Request{Kind: client.Resolve, Parents: []string{parent}}
 }
 
-// finalized raises the lab to the level that has resolves.
-func (n *testNode) finalized() *testNode {
-	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(publish.ResolveLevel))))
-	return n
-}
-
-func TestBelowItsLevelAResolveIsRefusedWithTheRemedy(t *testing.T) {
-	n := newTestNode(t)
-	bug := n.publish(n.ann, observe("s", "bad"))
-	refusal := n.post("/v1/claims", toJSON(resolve(bug.ID)))
-	wantProblem(t, refusal, 422, "kind")
-	equal(t, refusal.text, strings.Contains(refusal.text, "echomem upgrade finalize"), true)
-
-	n.finalized().publish(n.ann, resolve(bug.ID))
-	below := n.restartOn(disktest.New())
-	results := below.importText(strings.Join(n.exportLines(), "\n"))
-	equal(t, "an import", fmt.Sprint(results[0].Status, results[1].Status), "acceptedrefused")
-}
-
 func TestAResolveClosesAFindingUntilItIsSeenAgain(t *testing.T) {
-	n := newTestNode(t).finalized()
+	n := newTestNode(t)
 	bug := n.publish(n.ann, observe("s", "bad"))
 	n.publish(n.bob, observe("s", "bad"))
 	finding := "/v1/findings/" + bug.Finding
@@ -61,7 +39,7 @@ func TestAResolveClosesAFindingUntilItIsSeenAgain(t *testing.T) {
 }
 
 func TestARetryOfAResolveGivesTheSameClaimWhateverHasComeSince(t *testing.T) {
-	n := newTestNode(t).finalized()
+	n := newTestNode(t)
 	bug := n.publish(n.ann, observe("s", "bad"))
 	request := client.Request{Kind: client.Resolve, Finding: bug.Finding, DefaultAt: time.Now()}
 	first := n.publish(n.cat, request)
@@ -73,7 +51,7 @@ func TestARetryOfAResolveGivesTheSameClaimWhateverHasComeSince(t *testing.T) {
 }
 
 func TestWhatAResolveMayNameAndWhatMayNameIt(t *testing.T) {
-	n := newTestNode(t).finalized()
+	n := newTestNode(t)
 	bug := n.publish(n.bob, observe("s", "bad"))
 	fix, others := n.publish(n.ann, resolve(bug.ID)), n.publish(n.bob, resolve(bug.ID))
 	relayed, retraction := n.publish(n.ann, relay(bug.ID)), n.publish(n.bob, retract(bug.ID))
@@ -90,7 +68,7 @@ func TestWhatAResolveMayNameAndWhatMayNameIt(t *testing.T) {
 }
 
 func TestAnOpenWatchFallsAtAResolveWhateverItsThreshold(t *testing.T) {
-	n := newTestNode(t).finalized()
+	n := newTestNode(t)
 	for _, threshold := range []client.Threshold{{MinCount: 1}, {MinNodes: 1}} {
 		threshold.Open, threshold.FromNow = true, true
 		watch := must(n.ann.Watch(t.Context(), threshold, ""))

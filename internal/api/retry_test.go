@@ -142,7 +142,7 @@ func TestARetryIsTheSameClaimWhateverTheClockHasDoneSince(t *testing.T) {
 }
 
 func TestARetryOfAResolveIsTheSameClaimOnAStoreOfAnotherOrder(t *testing.T) {
-	n := newTestNode(t).finalized()
+	n := newTestNode(t)
 	finding := n.publish(n.ann, observe("s", "v")).Finding
 	n.publish(n.bob, late(observe("s", "v")))
 	request := client.Request{Kind: client.Resolve, Finding: finding, DefaultAt: time.Now()}
@@ -150,7 +150,7 @@ func TestARetryOfAResolveIsTheSameClaimOnAStoreOfAnotherOrder(t *testing.T) {
 	lines := n.exportLines()
 	lines[0], lines[1] = max(lines[0], lines[1]), min(lines[0], lines[1])
 	for range 2 {
-		refilled := n.restartOn(disktest.New()).finalized()
+		refilled := n.restartOn(disktest.New())
 		refilled.importText(strings.Join(lines, "\n"))
 		equal(t, "the id", refilled.publish(refilled.ann, request).ID, first.ID)
 		lines[0], lines[1] = lines[1], lines[0]
@@ -180,7 +180,7 @@ func TestAMistypedParentDatesNoAcceptedClaim(t *testing.T) {
 }
 
 func TestARetryOfTwoResolvesWithOneTimeIsThoseTwo(t *testing.T) {
-	n := newTestNode(t).finalized()
+	n := newTestNode(t)
 	finding := n.publish(n.ann, observe("s", "v")).Finding
 	batch := []client.Request{resolve(n.publish(n.bob, observe("s", "v")).ID), {Kind: client.Resolve, Finding: finding, Body: "fixed"}}
 	batch[0].DefaultAt = time.Now()

@@ -6,21 +6,14 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
-	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/publish"
 )
-
-func (n *testNode) atLevel3() *testNode {
-	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(publish.Version6Level))))
-	return n
-}
 
 func fromFile(run, report string) client.Request {
 	return client.Request{Kind: client.Observe, Subject: "s", Verdict: "bad", Run: run, Report: report, Key: run}
 }
 
 func TestAClaimShowsItsReportAndItsKeyAsDigests(t *testing.T) {
-	n := newTestNode(t).atLevel3()
+	n := newTestNode(t)
 	named := n.publish(n.ann, fromFile("job", "abc"))
 	const abc = "ba7816bf8f01cfea414140de5dae2223" // the start of a well-known SHA-256
 	wantFields(t, n.get("/v1/claims/"+n.publish(n.bob, relay(named.ID)).ID), 200, `{"run":"job","report":"`+abc+`"}`)
@@ -32,59 +25,39 @@ func TestAClaimShowsItsReportAndItsKeyAsDigests(t *testing.T) {
 	equal(t, "a repeat", fmt.Sprint(again.ID, again.Retracted, strings.Contains(again.Why, "new key")), fmt.Sprint(named.ID, true, true))
 }
 
-func TestAReportAndAKeyAreCheckedAlikeAtEachLevel(t *testing.T) {
-	for _, n := range []*testNode{newTestNode(t), newTestNode(t).atLevel3()} {
-		long, passed := strings.Repeat("x", 257), relay(absentID(1))
-		passed.Key = "k"
-		for field, requests := range map[string][]client.Request{"report": {fromFile("", "r"), fromFile("job", long)}, "key": {passed, fromFile(long, "")}} {
-			for _, r := range requests {
-				wantProblem(t, n.post("/v1/claims", toJSON(r)), 422, field)
-			}
+func TestAReportAndAKeyAreChecked(t *testing.T) {
+	n := newTestNode(t)
+	long, passed := strings.Repeat("x", 257), relay(absentID(1))
+	passed.Key = "k"
+	for field, requests := range map[string][]client.Request{"report": {fromFile("", "r"), fromFile("job", long)}, "key": {passed, fromFile(long, "")}} {
+		for _, r := range requests {
+			wantProblem(t, n.post("/v1/claims", toJSON(r)), 422, field)
 		}
 	}
 }
 
 func TestOneFileOfOneJobCountsOnceWhenItsFirstImporterRetracts(t *testing.T) {
-	for _, n := range []*testNode{newTestNode(t), newTestNode(t).atLevel3()} {
-		first := n.publish(n.ann, fromFile("job", "file"))
-		n.publish(n.bob, fromFile("job", "file"))
-		n.publish(n.cat, fromFile("file", ""))
-		n.publish(n.cat, fromFile("job", "another file"))
-		wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{"count":1}`)
-		must(n.ann.Retract(t.Context(), first.ID, ""))
-		wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{"count":1}`)
-	}
-}
-
-func TestBelowItsLevelNoBlockOfVersion6IsSignedOrImported(t *testing.T) {
 	n := newTestNode(t)
-	named := n.publish(n.ann, fromFile("job", "abc"))
-	equal(t, "a copy of the report", n.publish(n.bob, fromFile("abc", "")).Reason, client.Copied)
-	must(n.ann.Retract(t.Context(), named.ID, ""))
-	n.atLevel3().publish(n.cat, fromFile("other", ""))
-
-	var statuses []client.ClaimStatus
-	for _, result := range n.restartOn(disktest.New()).importText(strings.Join(n.exportLines(), "\n")) {
-		statuses = append(statuses, result.Status)
-	}
-	equal(t, "an import", fmt.Sprint(statuses), "[accepted accepted accepted accepted refused]")
+	first := n.publish(n.ann, fromFile("job", "file"))
+	n.publish(n.bob, fromFile("job", "file"))
+	n.publish(n.cat, fromFile("file", ""))
+	n.publish(n.cat, fromFile("job", "another file"))
+	wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{"count":1}`)
+	must(n.ann.Retract(t.Context(), first.ID, ""))
+	wantFields(t, n.get("/v1/findings/"+first.Finding), 200, `{"count":1}`)
 }
 
-func TestAMethodNeedsItsLevel(t *testing.T) {
+func TestAMethodIsLowerCased(t *testing.T) {
 	n := newTestNode(t)
 	request := fromFile("job", "")
 	request.Method = "ASan"
-	wantProblem(t, n.post("/v1/claims", toJSON(request)), 422, "method")
-	n.atLevel3()
 	equal(t, "its method", n.publish(n.ann, request).Method, "asan")
 }
 
-func TestBuiltAtNeedsItsLevelAndAnObservationThatIsNoEarlier(t *testing.T) {
+func TestBuiltAtNeedsAnObservationThatIsNoEarlier(t *testing.T) {
 	const observation = `{"kind":"observe","subject":"s","verdict":"bad","at":"2026-03-04T12:00:00Z","built_at":"%s"}`
 	const noon = "2026-03-04T12:00:00Z"
 	n := newTestNode(t)
-	wantProblem(t, n.post("/v1/claims", fmt.Sprintf(observation, noon)), 422, "built_at")
-	n.atLevel3()
 	for _, bad := range []string{"2026-03-04T12:00:01Z", "1970-01-01T00:00:00Z", "1969-01-01T00:00:00Z", "yesterday"} {
 		wantProblem(t, n.post("/v1/claims", fmt.Sprintf(observation, bad)), 422, "built_at")
 	}

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -74,7 +73,7 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if replace {
 		check = checkNoneRevoked
 	}
-	if err := cmp.Or(checkEphemeralLevel(registry.View(), members), check(registry.View(), members)); err != nil {
+	if err := check(registry.View(), members); err != nil {
 		return Change{}, err
 	}
 	bundles, records, err := newBundles(a.authority, members, registry.View())
@@ -126,9 +125,6 @@ func (a *Admin) EnrolWith(ctx context.Context, rights Rights, name, nodeName, di
 	key, err := rights.enrol(a.authority, view, name, nodeName)
 	if err != nil {
 		return Change{}, err
-	}
-	if key.Curator() && view.Level() < identity.CuratorLevel {
-		return Change{}, fmt.Errorf("--curator needs feature level %d, and the lab is at %d; see `echomem upgrade status`", identity.CuratorLevel, view.Level())
 	}
 	path := filepath.Join(dir, name+identity.KeySuffix)
 	if old, err := identity.ReadAgentKey(path); err != nil || old.Name() != name {

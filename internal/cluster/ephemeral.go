@@ -23,14 +23,6 @@ func enrolNode(authority *identity.Authority, m *Member, before identity.Node) (
 	return authority.EnrolEphemeral(m.Name, m.Peer)
 }
 
-// checkEphemeralLevel refuses ephemeral members while the lab may have a node that would count their disks.
-func checkEphemeralLevel(view *identity.View, members []Member) error {
-	if view.Level() < identity.EphemeralLevel && slices.ContainsFunc(members, func(m Member) bool { return m.Ephemeral }) {
-		return fmt.Errorf("ephemeral nodes need feature level %d, and the lab is at %d; see `echomem upgrade status`", identity.EphemeralLevel, view.Level())
-	}
-	return nil
-}
-
 // checkPermanentStays refuses to retire nodes if that leaves ephemeral ones with nowhere to keep their claims.
 func checkPermanentStays(view *identity.View, names []string) error {
 	stays := func(n identity.Node) bool { return !n.Retired && !slices.Contains(names, n.Name) }

@@ -19,12 +19,11 @@ func (a *Admin) Void(ctx context.Context, name string, spans ...client.Span) (Ch
 }
 
 // VoidPublished is Void, but if the span has yet to end, the agent's node refuses its claims of other dates until then.
-// Nodes below identity.CountingLevel cannot.
 func (a *Admin) VoidPublished(ctx context.Context, name string, span client.Span) (Change, error) {
 	status, err := a.node.Status(ctx)
 	if err != nil {
 		return Change{}, err
-	} else if status.FeatureLevel < identity.CountingLevel || !span.Until.After(status.LabTime) {
+	} else if !span.Until.After(status.LabTime) {
 		return a.Void(ctx, name, span)
 	}
 	return a.void(ctx, a.authority.OngoingVoid, name, span)
@@ -80,9 +79,6 @@ func (a *Admin) Amend(ctx context.Context, policy client.Retention, unset identi
 }
 
 func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy client.Retention, unset identity.Unset) (Change, error) {
-	if err := CheckBound(policy.Bound, registry.View().Level()); err != nil {
-		return Change{}, err
-	}
 	present, given := registry.Policy(), retentionOf(policy)
 	record, err := a.authority.Amend(present, given, unset)
 	if err != nil {
@@ -138,14 +134,6 @@ func (a *Admin) awaitMajority(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-// CheckBound refuses a bound that some node of a lab at a feature level might pass over.
-func CheckBound(b client.Bound, level int) error {
-	if b != (client.Bound{}) && level < identity.BoundLevel {
-		return fmt.Errorf("--total and --reach need feature level %d, and the lab is at %d; see `echomem upgrade status`", identity.BoundLevel, level)
-	}
-	return nil
 }
 
 // Withhold hides a claim's body and evidence or, for a relay, its source's.

@@ -30,9 +30,6 @@ type Release struct {
 	Nodes int `json:"nodes"`
 }
 
-// untoldLevel is the highest of a release whose status does not say which it knows.
-const untoldLevel = 3
-
 // UpgradeStatus asks a node how the lab stands.
 func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 	status, err := node.Status(ctx)
@@ -46,7 +43,7 @@ func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 	for i := range roster.Nodes {
 		n := &roster.Nodes[i]
 		if n.Name == status.Node { // one that has gone back a release may have been unable to announce that, even to itself
-			n.FeatureLevel = min(n.FeatureLevel, cmp.Or(status.KnownLevel, untoldLevel))
+			n.FeatureLevel = min(n.FeatureLevel, status.KnownLevel)
 		}
 		u.Next = max(u.Next, n.FeatureLevel)
 		counts[Release{Version: n.Version, Level: n.FeatureLevel}]++
@@ -67,7 +64,8 @@ func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 // Finalize raises the lab's feature level to the next, and returns that. It is refused while any node on the roster
 // does not know it. A lab that is there already is left as it is.
 func (a *Admin) Finalize(ctx context.Context) (Change, error) {
-	if _, err := a.currentRecords(ctx); err != nil {
+	registry, err := a.currentRecords(ctx)
+	if err != nil {
 		return Change{}, err
 	}
 	u, err := UpgradeStatus(ctx, a.node)
@@ -83,7 +81,7 @@ func (a *Admin) Finalize(ctx context.Context) (Change, error) {
 			"upgrade each, or retire it if it is gone for good", u.Level, u.Next, strings.Join(u.Behind, ", "))
 	}
 	var records [][]byte
-	for level := u.Level + 1; level <= u.Next; level++ { // each, so that nodes can tell that the lab did not begin at the last
+	for level := registry.View().FinalizedLevel() + 1; level <= u.Next; level++ { // each, so that nodes can tell that the lab did not begin at the last
 		record, err := a.authority.RaiseLevel(level)
 		if err != nil {
 			return Change{}, err

@@ -24,10 +24,10 @@ type SignerTable struct {
 	// revoked, voided or unknown, or that share an origin.
 	special     lineage.Set
 	applied     uint64
-	levelAt     uint64 // see identity.View.CountingLevelAt
-	voids       bool   // some enrolment has one
-	moves       bool   // some origin has enrolments on two nodes
-	revocations bool   // some enrolment is revoked or unknown
+	formerRules bool
+	voids       bool // some enrolment has one
+	moves       bool // some origin has enrolments on two nodes
+	revocations bool // some enrolment is revoked or unknown
 	// mostKeys is the most enrolments of any origin, and unknown those that have none.
 	mostKeys, unknown int
 }
@@ -44,9 +44,9 @@ type Enroller struct {
 	keys           map[string]int
 }
 
-// NewEnroller starts a SignerTable that applies the first so many revocations and voids. levelAt is the position among them of the counting level.
-func NewEnroller(withdrawals, levelAt uint64) *Enroller {
-	return &Enroller{SignerTable{applied: withdrawals, levelAt: levelAt}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
+// NewEnroller starts a SignerTable that applies the first so many revocations and voids.
+func NewEnroller(withdrawals uint64, formerRules bool) *Enroller {
+	return &Enroller{SignerTable{applied: withdrawals, formerRules: formerRules}, map[string]uint32{}, map[string]uint32{}, map[string]int{}}
 }
 
 // Add numbers the next enrolment. One without an origin is never counted.
@@ -89,9 +89,9 @@ func (e *Enroller) SignerTable() SignerTable { return e.signerTable }
 // in which this node learnt of them.
 func (c *SignerTable) Applied() uint64 { return c.applied }
 
-// FormerRules reports whether the lab is below identity.CountingLevel, and so must count as its older nodes do. A conclusion then
+// FormerRules reports whether to count as labs did below identity.CountingLevel, which only a proof from then asks for. A conclusion then
 // needs only roots that are not withdrawn, a run has the least time that any live claim gives it, and there are no open nodes or methods.
-func (c *SignerTable) FormerRules() bool { return c.applied < c.levelAt }
+func (c *SignerTable) FormerRules() bool { return c.formerRules }
 
 // AsOf returns the SignerTable as it was after fewer revocations and voids.
 func (c *SignerTable) AsOf(withdrawals uint64) SignerTable {

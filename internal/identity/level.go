@@ -12,16 +12,20 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/release"
 )
 
 // What lets releases run side by side: a node keeps and passes on records with kinds and fields that it does not know,
 // and nothing that it would misread by ignoring them is written until the lab's feature level has been raised.
 
 // Level returns the lab's feature level. No node writes or sends anything of a higher one.
-func (v *View) Level() int { return max(1, int(v.level)) }
+func (v *View) Level() int { return max(release.Floor, v.FinalizedLevel()) }
 
-// WasBelow reports whether the lab is, or once was, at a level from 2 on that is below another.
-func (v *View) WasBelow(level int) bool { return v.began != 0 && int(v.began) < level }
+// FinalizedLevel returns the highest level that a record gives. A node of 0.5.0 or older runs at that, even below the floor.
+func (v *View) FinalizedLevel() int { return max(1, int(v.level)) }
+
+// WasBelow reports whether the lab began below a level.
+func (v *View) WasBelow(level int) bool { return int(v.began) < level }
 
 // RaiseLevel returns a record that raises the lab's feature level, for good.
 func (a *Authority) RaiseLevel(level int) ([]byte, error) {

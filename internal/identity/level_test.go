@@ -31,8 +31,8 @@ func TestRecordsOfALaterReleaseAreKeptAndPassedOn(t *testing.T) {
 			t.Errorf("%x did not reach the peer", record)
 		}
 	}
-	if n, _ := peer.View().Node("n"); n.Address != "h:1" || peer.View().Level() != 1 || reopened.Verify() != nil {
-		t.Errorf("the node is %+v, at level %d", n, peer.View().Level())
+	if n, _ := peer.View().Node("n"); n.Address != "h:1" || peer.View().FinalizedLevel() != 1 || reopened.Verify() != nil {
+		t.Errorf("the node is %+v, at level %d", n, peer.View().FinalizedLevel())
 	}
 
 	misspelt := signed(must(encoding.Marshal(map[int]any{0: 1, 1: lab, 2: retirement, 3: 5, 4: "n", 10: false, 40: "new"})), authority.key)
@@ -46,7 +46,7 @@ func TestTheLevelOnlyRises(t *testing.T) {
 	registry := NewRegistry(authority.Public())
 	for _, step := range [][2]int{{3, 3}, {2, 3}, {4, 4}} {
 		must(registry.Add(must(authority.RaiseLevel(step[0]))))
-		if got := registry.View().Level(); got != step[1] {
+		if got := registry.View().FinalizedLevel(); got != step[1] {
 			t.Errorf("after a record of level %d, the lab is at %d", step[0], got)
 		}
 	}

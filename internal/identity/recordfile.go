@@ -140,7 +140,7 @@ func (f recordFolder) place(records []*record, h home) {
 
 // save never keeps a feature level in recentFile, where a release that must stop at it would not look.
 func (f recordFolder) save(view *View) error {
-	const mostRecent, recentFileLevel = 2048, 3
+	const mostRecent = 2048
 	var recent []*record
 	learned, raised := 0, false
 	for _, r := range view.records {
@@ -150,7 +150,7 @@ func (f recordFolder) save(view *View) error {
 			recent, raised = append(recent, r), raised || r.Kind == featureLevel
 		}
 	}
-	if learned > mostRecent && len(recent) <= mostRecent && view.Level() >= recentFileLevel && !raised {
+	if learned > mostRecent && len(recent) <= mostRecent && !raised {
 		return f.write(recentFile, view, func(r *record) bool { return f.homes[r.id] == inRecent })
 	}
 	err := f.write(learnedFile, view, func(r *record) bool { return f.homes[r.id] != inBundle || r.withdraws() })

@@ -190,8 +190,7 @@ func TestAChangeDoesNotRewriteYearsOfEnrolments(t *testing.T) {
 				t.Fatalf("%d records of %d were kept: %v", kept, held, err)
 			}
 		}
-		// Below level 3 the last release must find them all there.
-		if learned, _ := disk.ReadFile(fsys, recordsDir+"/learned"); len(learned) == len(before) != (level == 3) {
+		if learned, _ := disk.ReadFile(fsys, recordsDir+"/learned"); len(learned) != len(before) {
 			t.Errorf("at level %d one record took the file from %d bytes to %d", level, len(before), len(learned))
 		}
 	}

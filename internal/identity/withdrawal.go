@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 )
@@ -20,14 +19,8 @@ func (v Void) Covers(at uint64) bool { return v.Since <= at && at <= v.Until }
 // CountingLevel is the feature level from which a root is judged in its own finding, and a run is dated by its first claim.
 const CountingLevel = 4
 
-// Never is the position of a record that has not come.
-const Never = math.MaxUint64
-
-// CountingLevelAt returns the position of the record that brought the lab to CountingLevel, or Never.
-func (v *View) CountingLevelAt() uint64 { return cmp.Or(v.recounted, Never) }
-
-// Withdrawals counts the records that can change a count: revocations, voids, and the one that brings
-// CountingLevel. Each has a position, from 1, in the order that they arrived here.
+// Withdrawals counts the records that can change a count: revocations and voids. Each has a position, from 1, in the order
+// that they arrived here. So has the record of CountingLevel, which changes nothing now, since saved places of watches count it.
 func (v *View) Withdrawals() uint64 { return uint64(len(v.stamps)) }
 
 // WithdrawalStamp identifies the set of the first n withdrawals, or reports that

@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// ZonesLevel is the feature level from which a lab may require zones. An earlier release would pass over the record.
-const ZonesLevel = 3
-
 // CheckZone says why name cannot name a zone. The empty name stands for none.
 func CheckZone(name string) error {
 	if name == "" {

@@ -59,7 +59,6 @@ type node struct {
 	mesh         *Mesh
 	// reserved keeps the node's port until it starts.
 	reserved net.Listener
-	compress bool
 	// poolBytes is the budget of its pool, or 0 for the default.
 	poolBytes int64
 	hasPeers  func() bool
@@ -154,7 +153,7 @@ func (n *node) link(assumeReady bool) {
 	_ = n.reserved.Close()
 	n.mesh, err = Start(Config{
 		Store: n.store, Collector: n.collector, Registry: n.registry, Self: n.key, Listen: n.address, AssumeReady: assumeReady,
-		Dir: n.dir, DataDir: n.dataDir(), FS: disk.OS, Compress: n.compress,
+		Dir: n.dir, DataDir: n.dataDir(), FS: disk.OS,
 		Log: slog.New(slog.NewTextHandler(l, nil)).With("node", n.key.Name()),
 	})
 	l.must(err)

@@ -76,22 +76,6 @@ func TestAWipedNodeIsReadyOnlyOnceItHoldsEverything(t *testing.T) {
 	}
 }
 
-func TestANodeThatCompressesPullsItsBacklogCompressed(t *testing.T) {
-	t.Parallel()
-	l := newLab(t, 2)
-	l.start(l.nodes...)
-	l.nodes[0].publish(3000, 500)
-	l.nodes[0].publish(2, 60_000)
-	n := l.nodes[1]
-	n.stop()
-	n.compress = true
-	l.start(n)
-	l.agree(3002, l.nodes...)
-	if s, stored := n.mesh.Status(), n.store.Stats().LogBytes; s.BytesReceived > uint64(stored)/2 {
-		t.Errorf("received %d bytes for %d", s.BytesReceived, stored)
-	}
-}
-
 func TestRecordsGoBeforeTheClaimsThatNeedThem(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 4)

@@ -16,6 +16,7 @@ import (
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/reconcile"
+	"tallowreach.example/echomem/internal/release"
 )
 
 // rogue is a link on which the test speaks for an enrolled node.
@@ -53,7 +54,7 @@ func (n *node) call(to *node, registry *identity.Registry) *rogue {
 // open makes a link in the proper way.
 func (n *node) open(to *node, purpose wire.Purpose) *rogue {
 	r := n.call(to, n.lab.Registry())
-	r.send(&wire.Hello{Lowest: wire.LowestVersion, Highest: wire.HighestVersion + 1, Purpose: purpose, Ready: true, Trusted: true, Process: 2, Records: to.registry.View().Digest()})
+	r.send(&wire.Hello{Lowest: wire.LowestVersion, Highest: wire.HighestVersion + 1, Level: release.Level, Purpose: purpose, Ready: true, Trusted: true, Process: 2, Records: to.registry.View().Digest()})
 	if purpose == wire.Tree {
 		r.send(&wire.Join{Tree: n.treeBelow(to)})
 		await[*wire.Join](r)

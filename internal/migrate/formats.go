@@ -32,12 +32,7 @@ type receipt struct {
 
 const lossAccepted = 1
 
-func (r *receipt) encode() []byte {
-	b, _ := binary.Append(nil, binary.BigEndian, r) // its size is fixed
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
-}
-
-// mirrored reports whether this program wrote the content that r was read from.
+// mirrored reports whether 0.4.0 or 0.5.0, which had a manifest, wrote the content that r was read from.
 func (r *receipt) mirrored(content []byte) bool {
 	return r.Counted == 0 && len(content) == binary.Size(r)+crc32.Size
 }
@@ -81,11 +76,6 @@ type past struct {
 const stateVersion = 1
 
 func checksumLine(line []byte) string { return fmt.Sprintf("\n%08x\n", crc32.ChecksumIEEE(line)) }
-
-func (s *state) encode() []byte {
-	line, _ := json.Marshal(s) // it has nothing that JSON cannot hold
-	return append(line, checksumLine(line)...)
-}
 
 func decodeState(content []byte) (s state, sound bool) {
 	line, _, _ := bytes.Cut(content, []byte("\n"))

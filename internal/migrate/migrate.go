@@ -1,7 +1,6 @@
 // Package migrate alone knows the files in which releases up to 0.3.0 kept what is now in the manifest.
 //
-// It reads them at a start if such a release has written them since. Until the lab has the manifest's feature level it keeps them
-// up to date, so that a node can go back. At that level it removes them, and the gate keeps those releases out.
+// It reads them at a start, and removes them once the manifest is saved and the gate keeps those releases out.
 package migrate
 
 import (
@@ -36,20 +35,15 @@ const (
 type Folder struct {
 	fs           disk.FS
 	dir, dataDir string
-	receipts     receipts
 
 	mu sync.Mutex
-	// saved is set while the manifest has all that the old files say, and removed once they have gone.
-	saved, removed bool
-	// written holds what each file is known to have, by its path.
-	written map[string]string
+	// saved is set while the manifest has all that the old files say.
+	saved bool
 }
 
 // New returns the Folder of a node in dir, whose store is in dataDir. Neither need exist yet.
 func New(fsys disk.FS, dir, dataDir string) *Folder {
-	f := &Folder{fs: fsys, dir: dir, dataDir: dataDir, written: map[string]string{}}
-	f.receipts.fs, f.receipts.path = fsys, f.outer(receiptFile)
-	return f
+	return &Folder{fs: fsys, dir: dir, dataDir: dataDir}
 }
 
 func (f *Folder) outer(name string) string { return filepath.Join(f.dir, name) }
@@ -80,10 +74,21 @@ func (f *Folder) SetLevel(level int) error {
 	return nil
 }
 
+// Saved implements manifest.Former.
+func (f *Folder) Saved() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saved {
+		return
+	}
+	f.saved = true
+	if level, _ := f.Level(); level >= manifestLevel {
+		f.remove()
+	}
+}
+
 // remove deletes the old files. What it cannot delete says nothing new, and the next start tries again.
 func (f *Folder) remove() {
-	f.removed = true
-	f.receipts.close()
 	for _, path := range []string{
 		f.outer(receiptFile), f.outer(correctionsFile), f.outer(stateFile), f.inner(stateFile), f.inner(leftOutFile), f.inner(upgradingFile),
 	} {
@@ -96,5 +101,4 @@ func (f *Folder) discard(path string) {
 	if files := (reader{fs: f.fs}); files.exists(path) && f.fs.Remove(path) == nil {
 		_ = f.fs.SyncDir(filepath.Dir(path))
 	}
-	delete(f.written, path)
 }

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	json "github.com/go-json-experiment/json/v1"
+
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/manifest"
@@ -29,6 +31,16 @@ func equal(t *testing.T, what string, got, want any) {
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("%s: got %+v, want %+v", what, got, want)
 	}
+}
+
+func (r *receipt) encode() []byte {
+	b, _ := binary.Append(nil, binary.BigEndian, r) // its size is fixed
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func (s *state) encode() []byte {
+	line, _ := json.Marshal(s) // it has nothing that JSON cannot hold
+	return append(line, checksumLine(line)...)
 }
 
 // asReleased returns a receipt as a release wrote it, with so many bytes of fields.
@@ -87,20 +99,6 @@ func wantWhole(t *testing.T, fs *disktest.FS, epochs ...uint64) {
 	}
 }
 
-// asReleaseSees returns the epoch at which 0.3.0 would trust the folder, or 0.
-func asReleaseSees(fs disk.FS) uint64 {
-	content, _ := disk.ReadFile(fs, "node/flushed")
-	r, sound := decodeReceipt(content)
-	content, _ = disk.ReadFile(fs, "node/data/mesh.state")
-	inner, _ := decodeState(content)
-	content, _ = disk.ReadFile(fs, "node/mesh.state")
-	outer, _ := decodeState(content)
-	if !sound || r.Doubted || !inner.Trusted || !outer.Trusted || inner.Epochs[self] < outer.Epochs[self] {
-		return 0
-	}
-	return inner.Epochs[self]
-}
-
 func TestThePowerIsCutAtEachStepOfAnUpgrade(t *testing.T) {
 	fs, rng := disktest.New(), rand.New(rand.NewPCG(1, 2))
 	runReleased(t, fs, 1)
@@ -108,9 +106,6 @@ func TestThePowerIsCutAtEachStepOfAnUpgrade(t *testing.T) {
 	check := func(op disktest.Op) error {
 		for i := 0; i < 8 && op.Mutates(); i++ {
 			cut := fs.Crash(rng)
-			if level, _ := New(cut, "node", "node/data").Level(); level < manifestLevel && !slices.Contains(epochs, asReleaseSees(cut)) {
-				t.Fatalf("before %v, the last release would find epoch %d", op, asReleaseSees(cut))
-			}
 			for _, path := range []string{"node/manifest", "node/data/manifest"} {
 				_ = cut.FlipBit(path, 8*4096*rng.Int64N(2)+rng.Int64N(400)) // it may not exist yet
 			}
@@ -130,21 +125,6 @@ func TestThePowerIsCutAtEachStepOfAnUpgrade(t *testing.T) {
 	wantWhole(t, fs.Crash(nil), 2)
 }
 
-func TestANodeGoesBackAndForward(t *testing.T) {
-	fs := disktest.New()
-	for epoch := uint64(1); epoch < 6; epoch += 2 {
-		runReleased(t, fs, epoch)
-		wantWhole(t, fs.Crash(nil), epoch)
-		m, _ := open(t, fs)
-		must(t, errors.Join(begin(m), raise(m, epoch+1)))
-		m.Close()
-		equal(t, "the epoch that the last release finds", asReleaseSees(fs), epoch+1)
-	}
-	m, _ := open(t, fs)
-	must(t, m.Begin(manifest.Store{PoolLost: true}))
-	equal(t, "the same after a loss", asReleaseSees(fs.Crash(nil)), uint64(0))
-}
-
 // With each amount of room, some files are written and others are not.
 func TestADoubtOutlastsAnUpgradeOnAFullDisk(t *testing.T) {
 	for room := int64(0); room < 42_000; room += 20 {
@@ -154,14 +134,10 @@ func TestADoubtOutlastsAnUpgradeOnAFullDisk(t *testing.T) {
 		sound := fs.Crash(nil)
 		wantWhole(t, sound, 1)
 		wantWhole(t, sound.Crash(nil), 1)
-		equal(t, "the epoch that the last release finds", asReleaseSees(sound), uint64(1))
 
 		m, _ := open(t, fs)
 		err := m.Begin(manifest.Store{LacksOuter: true})
 		cut := fs.Crash(nil)
-		if content, _ := disk.ReadFile(cut, "node/flushed"); asReleaseSees(cut) != 0 {
-			equal(t, "the last release's evidence", content, asReleased(receipt{Claims: 10, Dropped: 3}, releasedSize))
-		}
 		m, _ = open(t, cut)
 		_ = m.Begin(manifest.Store{LacksOuter: err != nil && m.Found().Outer.Flushed.Log.Claims == 10})
 		equal(t, "trusted and lost", []bool{m.Record().Node.Trusted, m.Record().Lost}, []bool{false, true})

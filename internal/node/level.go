@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"tallowreach.example/echomem/internal/blocklog"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/release"
 )
 
@@ -30,6 +33,19 @@ func (f *folder) checkRecords() error {
 	return err
 }
 
+// checkPeers refuses to start beside a node that runs below the floor. It comes before anything is written, so that
+// the node can go back to its release.
+func (f *folder) checkPeers(ctx context.Context) error {
+	older, err := mesh.PeersBelowFloor(ctx, f.registry, f.key)
+	if err != nil || len(older) == 0 {
+		return err
+	}
+	const mostNamed = 10
+	return fmt.Errorf("nothing was changed: this release cannot run beside a node below feature level %d, such as %s. "+
+		"Upgrade the lab to 0.5.0 and run `echomem upgrade finalize` there first, or stop every node before you start any on this release",
+		release.Floor, strings.Join(older[:min(len(older), mostNamed)], ", "))
+}
+
 // markStore keeps every release from a store that it would misread. It refuses one of a level that this release does
 // not know, and marks any other with the lab's level, unless it has a higher one.
 func (n *node) markStore() error {
@@ -47,11 +63,5 @@ func (n *node) markStore() error {
 			return fmt.Errorf("marking the store as of feature level %d: %w", level, err)
 		}
 	}
-	n.marked.Store(int64(max(marked, level)))
 	return nil
 }
-
-// packedLogLevel is the feature level that brought packed files.
-const packedLogLevel = 3
-
-func (f *folder) keepsPlain() bool { return f.marked.Load() < packedLogLevel }

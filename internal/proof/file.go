@@ -18,7 +18,7 @@ import (
 const (
 	formatName    = "echomem-proof"
 	formatVersion = 1
-	headerFields  = 4
+	headerFields  = 5
 
 	// MaxBytes is the size of the largest file.
 	MaxBytes = 256 << 20
@@ -34,6 +34,8 @@ var (
 // Proof is what a file holds. Nothing in it is to be trusted before Verify.
 type Proof struct {
 	Finding claim.FindingID
+	// Rules is the feature level by whose rules it is counted. In a proof by 0.5.0 or before it is 0, and the Records say.
+	Rules   int
 	Records [][]byte      // in order of their bytes
 	Blocks  []claim.Block // in order of id
 }
@@ -43,6 +45,7 @@ type line struct {
 	Format    string          `json:"format,omitempty"`
 	Version   int             `json:"version,omitempty"`
 	Finding   claim.FindingID `json:"finding,omitzero"`
+	Rules     int             `json:"rules,omitempty"`
 	Records   [][]byte        `json:"records,omitempty"`
 	Payload   []byte          `json:"payload,omitempty"`
 	Signature []byte          `json:"signature,omitempty"`
@@ -53,7 +56,7 @@ type line struct {
 func (p Proof) Encode() []byte {
 	var file bytes.Buffer
 	write := func(l line) { _ = json.NewEncoder(&file).Encode(l) } // neither a line nor a buffer can fail
-	write(line{Format: formatName, Version: formatVersion, Finding: p.Finding, Records: p.Records})
+	write(line{Format: formatName, Version: formatVersion, Finding: p.Finding, Rules: p.Rules, Records: p.Records})
 	for _, b := range p.Blocks {
 		write(line{Payload: b.Payload, Signature: b.Signature[:]})
 	}
@@ -84,7 +87,7 @@ func Decode(file []byte) (Proof, error) {
 	case err != nil:
 		return Proof{}, errAltered
 	}
-	p := Proof{Finding: header.Finding, Records: header.Records}
+	p := Proof{Finding: header.Finding, Rules: header.Rules, Records: header.Records}
 	for {
 		var l line
 		if lines.Decode(&l) != nil || len(l.Signature) != len(sig.Signature{}) {

@@ -58,11 +58,11 @@ func TestANewChecksumHidesNoForgery(t *testing.T) {
 			t.Errorf("it passes with %s", what)
 		}
 	}
-	fails("another finding", Proof{claim.FindingOf("bug", "fixed", ""), p.Records, p.Blocks})
-	fails("no enrolment", Proof{p.Finding, nil, p.Blocks})
-	fails("a record twice", Proof{p.Finding, slices.Repeat(p.Records, 2), p.Blocks})
-	fails("a block twice", Proof{p.Finding, p.Records, slices.Repeat(p.Blocks[:1], 2)})
-	fails("no parent", Proof{p.Finding, p.Records, p.Blocks[1:]})
+	fails("another finding", Proof{claim.FindingOf("bug", "fixed", ""), p.Rules, p.Records, p.Blocks})
+	fails("no enrolment", Proof{p.Finding, p.Rules, nil, p.Blocks})
+	fails("a record twice", Proof{p.Finding, p.Rules, slices.Repeat(p.Records, 2), p.Blocks})
+	fails("a block twice", Proof{p.Finding, p.Rules, p.Records, slices.Repeat(p.Blocks[:1], 2)})
+	fails("no parent", Proof{p.Finding, p.Rules, p.Records, p.Blocks[1:]})
 	fails("nothing", Proof{Finding: p.Finding})
 	for _, signed := range [][]byte{p.Records[0], p.Blocks[1].Payload, p.Blocks[1].Signature[:]} {
 		for i := 0; i < len(signed); i += 7 {

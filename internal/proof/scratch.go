@@ -9,7 +9,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -21,14 +20,14 @@ type scratch struct {
 }
 
 // withScratch lends an empty store. Its files have no names, so no claim is left behind however the process ends.
-func withScratch(registry *identity.Registry, use func(scratch) error) (err error) {
+func withScratch(signers store.Signers, use func(scratch) error) (err error) {
 	dir, err := os.MkdirTemp("", "echomem-proof-")
 	if err != nil {
 		return err
 	}
 	overlay := disk.NewOverlay(disk.ReadOnly)
 	defer func() { err = errors.Join(err, overlay.Close(), os.RemoveAll(dir)) }()
-	opened, err := store.Open(store.Options{FS: overlay, Dir: dir, Signers: registry})
+	opened, err := store.Open(store.Options{FS: overlay, Dir: dir, Signers: signers})
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,17 @@ func ParseAuthority(text string) (sig.PublicKey, error) {
 	return sig.PublicKey(key), nil
 }
 
+// rules is a proof's records, and its Rules.
+type rules struct {
+	*identity.Registry
+	level int
+}
+
+// FormerRules implements tally.FormerRecords.
+func (r rules) FormerRules() bool {
+	return max(r.level, r.View().FinalizedLevel()) < identity.CountingLevel
+}
+
 // Verify checks a file against the key of a lab's authority, and counts its finding.
 func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report Report, err error) {
 	p, err := Decode(file)
@@ -62,7 +73,7 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 	if !slices.EqualFunc(p.Records, registry.View().RecordsBearingOn(claims, true), bytes.Equal) {
 		return report, errors.New("its records are not those that bear on its claims")
 	}
-	err = withScratch(registry, func(s scratch) error {
+	err = withScratch(rules{registry, p.Rules}, func(s scratch) error {
 		if err := s.accept(ctx, p.Blocks); err != nil {
 			return err
 		}

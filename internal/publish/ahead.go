@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
 )
 
@@ -66,8 +65,7 @@ func (s *sealer) resolvesAhead(p *Outcome, r *Draft) ([]query.Dated, query.Closi
 	finding, from := p.finding, r.At
 	switch {
 	case r.Dated || r.older || r.Kind != claim.Observe && r.Kind != claim.Resolve,
-		r.Run != "", r.BuiltAt != 0,
-		s.Registry.View().Level() < identity.CountingLevel: // a node that went back a release would not know the retry
+		r.Run != "", r.BuiltAt != 0:
 		return nil, query.Closing{}, nil
 	case r.Kind == claim.Resolve && r.Finding != nil:
 		finding, from = *r.Finding, from-min(from, mostMoved)

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,9 +37,8 @@ func withDatingNodeIn(t *testing.T, state arrivals.Lab, test func(*datingNode)) 
 		close(peer.room)
 		n.Publisher, n.ann = publisherIn(t, lab, peer)
 		n.bob, n.lab = lab.AddCurator("b", "n"), lab
-		level, err := lab.Authority.RaiseLevel(identity.CountingLevel)
-		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
-			t.Fatal(err, addErr)
+		if _, err := n.Registry.Add(lab.Registry().View().Records()...); err != nil {
+			t.Fatal(err)
 		}
 		n.Store.SignersChanged()
 		n.Store.FollowLab(state)

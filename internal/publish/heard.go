@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"tallowreach.example/echomem/claim"
-	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/query"
 )
 
@@ -52,7 +51,7 @@ func (r *Draft) follows(resolve uint64) bool {
 }
 
 func (s *sealer) resolvesOvertaking(p *Outcome, r *Draft) (query.Overtaking, error) {
-	if r.Kind != claim.Observe || r.Run == "" && r.BuiltAt == 0 || r.older || s.Registry.View().Level() < identity.CountingLevel {
+	if r.Kind != claim.Observe || r.Run == "" && r.BuiltAt == 0 || r.older {
 		return query.Overtaking{}, nil
 	}
 	return s.Queries.ResolvesOvertaking(p.finding, r.At, cmp.Or(r.BuiltAt, r.At))

@@ -32,10 +32,7 @@ func TestARefillingNodeLetsNoSummaryPastReach(t *testing.T) {
 	}
 	waiting := want("a summary with no policy", nil, summary("first", last, seen))
 
-	level, err := lab.Authority.RaiseLevel(identity.BoundLevel)
-	if err == nil {
-		_, err = p.Registry.Add(level, lab.Retain(identity.Retention{Claims: 1, Step: time.Hour, Bound: identity.Bound{Reach: true}}))
-	}
+	_, err := p.Registry.Add(lab.Retain(identity.Retention{Claims: 1, Step: time.Hour, Bound: identity.Bound{Reach: true}}))
 	if err != nil {
 		t.Fatal(err)
 	}

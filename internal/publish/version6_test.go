@@ -1,8 +1,8 @@
 package publish
 
 import (
-	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +12,7 @@ import (
 	"tallowreach.example/echomem/internal/store"
 )
 
-// desk is one agent on a node whose lab is at ResolveLevel until it is finalized.
+// desk is one agent on a node.
 type desk struct {
 	*testing.T
 	*Publisher
@@ -32,14 +32,6 @@ func (d *desk) must(err error) {
 	if err != nil {
 		d.Fatal(err)
 	}
-}
-
-func (d *desk) finalized() *desk {
-	level, err := d.lab.Authority.RaiseLevel(Version6Level)
-	d.must(err)
-	_, err = d.Registry.Add(level)
-	d.must(err)
-	return d
 }
 
 // say publishes drafts, as a batch if there are several, and returns the last one's id.
@@ -93,7 +85,7 @@ func (d *desk) versionOf(id claim.ID) uint64 {
 var crash = claim.Claim{Kind: claim.Observe, Subject: "crash", Verdict: "seen"}
 
 func TestAPendingRetractionDoesNotTakeItsParentsClock(t *testing.T) {
-	d := newDesk(t).finalized()
+	d := newDesk(t)
 	root, arrive := d.elsewhere(time.Now().Add(time.Hour), crash)
 	guess := d.say(asOf(time.Now(), claim.Claim{Kind: claim.Derive, Subject: "s", Verdict: "v", Parents: []claim.ID{root}}))
 	d.say(asOf(time.Now(), retractionOf(guess)))
@@ -121,13 +113,9 @@ func TestARetractionOfAnUnknownParentKeepsItsPlace(t *testing.T) {
 			return []Draft{asOf(now.Add(-time.Minute), sighting), asOf(now.Add(-2*time.Minute), retractionOf(p))}
 		}, 0},
 	} {
-		for way := range 4 {
-			finalized, batch := way&1 != 0, way&2 != 0
-			t.Run(fmt.Sprintf("%s, finalized %v, in a batch %v", name, finalized, batch), func(t *testing.T) {
+		for _, batch := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, in a batch %v", name, batch), func(t *testing.T) {
 				d := newDesk(t)
-				if finalized {
-					d.finalized()
-				}
 				parent, arrive := d.elsewhere(c.parentAt, sighting)
 				drafts := c.drafts(parent)
 				if batch {
@@ -146,7 +134,7 @@ func TestARetractionOfAnUnknownParentKeepsItsPlace(t *testing.T) {
 // What such a claim follows proves to be in another finding, so nothing in its own says why it was moved.
 func TestAClaimThatFollowedAGuessKeepsItsID(t *testing.T) {
 	for _, retractsFirst := range []bool{true, false} {
-		d := newDesk(t).finalized()
+		d := newDesk(t)
 		parent, arrive := d.elsewhere(time.Now().Add(-time.Hour), crash)
 		first, second := sighting, retractionOf(parent)
 		if retractsFirst {
@@ -170,26 +158,25 @@ func imported(file, job string) Draft {
 		return asOf(time.Now(), c)
 	}
 	c.Run, c.Report, c.Key = job, claim.DigestOf(file), claim.DigestOf(job)
-	d := asOf(time.Now(), c)
-	d.ReportName = file
-	return d
+	return asOf(time.Now(), c)
 }
 
-func TestARetryAcrossFinalizeMakesNoSecondClaim(t *testing.T) {
+func TestARetryOfAClaimFromBeforeVersion6MakesNoSecondClaim(t *testing.T) {
 	d := newDesk(t)
+	began, err := d.lab.Authority.RaiseLevel(version6Level - 1)
+	d.must(err)
+	_, err = d.Registry.Add(began)
+	d.must(err)
 	ahead := d.say(asOf(time.Now().Add(time.Minute), sighting))
 	dated := imported("dated", "")
 	dated.Timing, dated.Dated = nil, true
 	requests := []Draft{asOf(time.Now(), retractionOf(ahead)), imported("moved", ""), imported("file", "job"), dated}
 	var ids []claim.ID
 	for _, r := range requests {
+		r.older = true
 		ids = append(ids, d.say(r))
 	}
 	held := d.Store.Stats().Claims
-	if held != 6 {
-		t.Errorf("%d claims, where the report should have made one of its own", held)
-	}
-	d.finalized()
 	for i, r := range requests {
 		if again := d.say(r); again != ids[i] || d.versionOf(again) == 6 {
 			t.Errorf("request %d gave %v, and then %v of version %d", i, ids[i], again, d.versionOf(again))
@@ -205,25 +192,28 @@ func TestARetryAcrossFinalizeMakesNoSecondClaim(t *testing.T) {
 }
 
 func TestARepeatOfAWithdrawnClaimIsAnsweredWithIt(t *testing.T) {
-	for _, d := range []*desk{newDesk(t), newDesk(t).finalized()} {
-		first, second := imported("file", ""), imported("file", "")
-		second.At++
-		withdrawn, other := d.say(first), d.say(second)
-		d.say(asOf(time.Now(), retractionOf(withdrawn)))
-		if again, retry := d.say(imported("file", "")), d.say(second); again != withdrawn || retry != other {
-			t.Errorf("a repeat of %v gave %v, and a retry of %v gave %v", withdrawn, again, other, retry)
-		}
-		d.wantCount(0)
-		d.say(imported("file", "a new run"))
-		d.wantCount(1)
+	d := newDesk(t)
+	first, second := imported("file", ""), imported("file", "")
+	second.At++
+	withdrawn, other := d.say(first), d.say(second)
+	d.say(asOf(time.Now(), retractionOf(withdrawn)))
+	if again, retry := d.say(imported("file", "")), d.say(second); again != withdrawn || retry != other {
+		t.Errorf("a repeat of %v gave %v, and a retry of %v gave %v", withdrawn, again, other, retry)
 	}
+	d.wantCount(0)
+	d.say(imported("file", "a new run"))
+	d.wantCount(1)
 }
 
-func TestBelowItsLevelAReportWaitsForARefill(t *testing.T) {
-	d := newDesk(t)
-	d.Doubted = func() bool { return true }
-	if o := send(t, d.Publisher, d.agent, imported("file", "job"))[0]; !errors.Is(o.Err, ErrRefilling) {
-		t.Errorf("it gave %v, %v", o.ID, o.Err)
+func TestABlockOfVersion8WaitsForItsLevel(t *testing.T) {
+	d, copied := newDesk(t), sighting
+	copied.Copy = true
+	if err := d.CheckLevel(&copied); err == nil || !strings.Contains(err.Error(), "upgrade finalize") {
+		t.Errorf("at the floor it gives %v", err)
 	}
-	d.finalized().say(imported("file", "job"))
+	level, err := d.lab.Authority.RaiseLevel(Version8Level)
+	d.must(err)
+	_, err = d.Registry.Add(level)
+	d.must(err)
+	d.must(d.CheckLevel(&copied))
 }

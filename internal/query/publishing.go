@@ -8,7 +8,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
-	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/pool"
 	"tallowreach.example/echomem/internal/store/tally"
@@ -235,36 +234,6 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 		})
 	})
 	return tied, err
-}
-
-// ShareReport reports whether some origins gave an observation's run before it, and all of them gave a report as a run too.
-func (q *Queries) ShareReport(id claim.ID, report claim.Digest) (shared bool, err error) {
-	err = q.Read(context.Background(), func(v *View) error {
-		row, err := v.RowOf(&id)
-		if err != nil {
-			return err
-		}
-		s, err := v.Latest(row.Finding)
-		if err != nil {
-			return err
-		}
-		return v.withStatusOf(&s, row.Seq, func(v *View, d *StepCache, r *Evaluation, i int) (err error) {
-			var named, reported lineage.Set
-			order := v.Order(&err)
-			for j := range r.Len() {
-				switch c := &d.Claims[j]; {
-				case !c.Observes() || c.Run == 0 || !r.Status(j).Live() || order(c, &d.Claims[i]) >= 0:
-				case c.Run == d.Claims[i].Run:
-					named.Add(v.SignerTable.Origin(c.Enrolment))
-				case c.Run == d.runs.numbers[report]:
-					reported.Add(v.SignerTable.Origin(c.Enrolment))
-				}
-			}
-			shared = named.Len() > 0 && !slices.ContainsFunc(slices.Collect(named.All()), func(origin uint32) bool { return !reported.Has(origin) })
-			return err
-		})
-	})
-	return shared, err
 }
 
 // AnyRetraction returns the index of the first of some ids that is an accepted retraction or resolve, or -1.

@@ -111,17 +111,17 @@ func TestAQuietStoreThatSavedNoLivedTimeHasLivedUntilItsPolicyWasSigned(t *testi
 	}
 }
 
-func TestACutKeepsByTheRulesOfTheLevelThatProposedIt(t *testing.T) {
-	for level, want := range map[int]uint64{KeepLevel - 1: 1, KeepLevel: 3} {
+func TestACutFromBeforeTheFloorKeepsByThePresentRules(t *testing.T) {
+	for _, level := range []uint64{0, KeepLevel} {
 		l := newLoneStore(t)
 		l.ingest(2*time.Hour, l.ingest(3 * time.Hour)[0].ID)
 		l.ingest(0)
-		l.FollowLevel(func() int { return level })
 		cut := l.propose()
-		l.restart() // at the latest level
+		cut.Level = level
+		l.restart()
 		l.do(cut, Mark, Drop, Settle)
-		if got := l.store.Stats().Claims; got != want || l.Cut() != cut {
-			t.Errorf("a cut of level %d keeps %d claims, not %d, and is noted as %+v", level, got, want, l.Cut())
+		if got := l.store.Stats().Claims; got != 3 || l.Cut() != cut {
+			t.Errorf("a cut of level %d keeps %d claims, and is noted as %+v", level, got, l.Cut())
 		}
 	}
 }

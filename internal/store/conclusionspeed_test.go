@@ -6,7 +6,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/identity"
 )
 
 // Each round follows a new record, so a watch must evaluate every finding again to name what stands.
@@ -14,9 +13,7 @@ func BenchmarkNameConclusions(b *testing.B) {
 	for _, former := range []bool{true, false} {
 		b.Run(fmt.Sprint("former=", former), func(b *testing.B) {
 			w := newWorld(b, 1, 20)
-			if former {
-				w.levelAt = identity.Never
-			}
+			w.former = former
 			s := open(b, Options{FS: disktest.New(), Dir: "data", Signers: w})
 			own := make([][]*made, 20)
 			for i := range 40000 {

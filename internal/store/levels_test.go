@@ -7,7 +7,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/identity"
 )
 
 // fixed has agent 7 report that x is exploitable, and resolve that.
@@ -93,38 +92,21 @@ var levelStories = map[string]struct {
 	}, "3 2 0 0", "3 2 2 2"},
 }
 
-func TestTheCountingLevelChangesCountsAndAWatchTellsOfIt(t *testing.T) {
+func TestTheFormerRulesAndThePresentOnesDiffer(t *testing.T) {
 	for name, c := range levelStories {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+		for former, want := range map[bool]string{true: c.below, false: c.at} {
+			t.Run(fmt.Sprint(name, ", former ", former), func(t *testing.T) {
 				w := newWorld(t, 1, 9)
-				w.levelAt = identity.Never
+				w.former = former
 				c.story(w)
 				s := w.open(disktest.New())
 				ingest(t, s, w.claims...)
-				read := func(want string) Finding {
-					w.check(s, w.claims)
-					f, _, err := s.Finding(exploitableX)
-					must(t, err)
-					w.equal("numbers", fmt.Sprint(f.Count, f.OpenCount, f.OpenNodes, f.OpenMethods), want)
-					return f
-				}
-				before := read(c.below)
-				watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 1, Open: true}, Verdict: "exploitable", Changes: true, FromNow: true}, "")
+				w.check(s, w.claims)
+				f, _, err := s.Finding(exploitableX)
 				must(t, err)
-				defer watch.Close()
-				w.finalize()
-				s.SignersChanged()
-				var got, want []int
-				if after := read(c.at); after.OpenCount != before.OpenCount {
-					want = []int{after.OpenCount}
-				}
-				for _, e := range soon(t, watch.Next) {
-					got = append(got, e.Finding.OpenCount)
-				}
-				w.equal("what the watch told", got, want)
+				w.equal("numbers", fmt.Sprint(f.Count, f.OpenCount, f.OpenNodes, f.OpenMethods), want)
 			})
-		})
+		}
 	}
 }
 

@@ -24,35 +24,28 @@ func TestACopyThatIsPublishedHereIsAcceptedHoweverOld(t *testing.T) {
 }
 
 func TestOnlyAnOldBlockInTransitGoesWithTheHorizon(t *testing.T) {
-	for _, earlierLevel := range []bool{false, true} {
-		w, fs := newWorld(t, 1, 4), disktest.New()
-		o := w.options(fs)
-		o.KeepPlain = func() bool { return earlierLevel }
-		s, parent := open(t, o), w.observe(0, "s")
-		old, copied, adopted, published := w.relay(0, parent), w.relay(1, parent), w.relay(2, parent), w.relay(3, parent)
-		young := w.derive(0, "young", parent)
-		for _, options := range []IngestOptions{{Source: 2, InTransit: AllInTransit}, {Source: 2, InTransit: func(id *claim.ID) bool { return *id != copied.id }}} {
-			_, err := s.Ingest(blocksOf(old, copied, adopted, published, young), options)
-			must(t, err)
-		}
-		ingest(t, s, published)
-		must(t, s.Adopt([]claim.ID{adopted.id}))
-		_, err := s.Ingest(blocksOf(copied, adopted, published), IngestOptions{Source: 2, InTransit: AllInTransit})
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	o := w.options(fs)
+	s, parent := open(t, o), w.observe(0, "s")
+	old, copied, adopted, published := w.relay(0, parent), w.relay(1, parent), w.relay(2, parent), w.relay(3, parent)
+	young := w.derive(0, "young", parent)
+	for _, options := range []IngestOptions{{Source: 2, InTransit: AllInTransit}, {Source: 2, InTransit: func(id *claim.ID) bool { return *id != copied.id }}} {
+		_, err := s.Ingest(blocksOf(old, copied, adopted, published, young), options)
 		must(t, err)
-		killed := w.open(fs.Kill())
-		must(t, s.compactPool(t.Context()))
-		handedOn, left := 3, 4
-		if earlierLevel {
-			handedOn, left = 5, 5
-		}
-		for _, s := range []*Store{s, killed, w.open(fs.Kill())} {
-			lasting, cached, err := s.PendingIDs()
-			must(t, err)
-			w.equal("claims to hand over", len(lasting)+len(cached), handedOn)
-			s.DropTransit(young.id.Clock())
-			w.equal("claims left", s.Waiting(), left)
-			w.equal("whether the old one waits", s.pool.Holds(&old.id), earlierLevel)
-		}
+	}
+	ingest(t, s, published)
+	must(t, s.Adopt([]claim.ID{adopted.id}))
+	_, err := s.Ingest(blocksOf(copied, adopted, published), IngestOptions{Source: 2, InTransit: AllInTransit})
+	must(t, err)
+	killed := w.open(fs.Kill())
+	must(t, s.compactPool(t.Context()))
+	for _, s := range []*Store{s, killed, w.open(fs.Kill())} {
+		lasting, cached, err := s.PendingIDs()
+		must(t, err)
+		w.equal("claims to hand over", len(lasting)+len(cached), 3)
+		s.DropTransit(young.id.Clock())
+		w.equal("claims left", s.Waiting(), 4)
+		w.equal("whether the old one waits", s.pool.Holds(&old.id), false)
 	}
 }
 

@@ -43,7 +43,9 @@ func (w *world) deliveries(claims []*made) []*made {
 
 func TestAnswersEqualAPlainWalk(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		newWorld(t, seed, []int{3, 12, 150}[seed%3]).deliverAndCheck()
+		w := newWorld(t, seed, []int{3, 12, 150}[seed%3])
+		w.former = seed%4 == 3
+		w.deliverAndCheck()
 	})
 }
 

@@ -27,7 +27,7 @@ type world struct {
 	mu         sync.Mutex
 	enrolments []*enrolment
 	stamps     []uint64 // one for each withdrawal
-	levelAt    uint64   // the position of the counting level; 0 in a world that begins there
+	former     bool     // it is counted as an old proof is
 	withheld   []claim.ID
 
 	elapsed int // added to the number of claims, to give the time
@@ -55,9 +55,6 @@ type made struct {
 // newWorld enrols some origins, every fourth of them twice. Every fourth seed gives a lab below the counting level.
 func newWorld(t testing.TB, seed uint64, origins int) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), older: seed%5 == 0, byID: map[claim.ID]*made{}}
-	if seed%4 == 3 {
-		w.levelAt = identity.Never
-	}
 	for i := range origins {
 		w.enrol(fmt.Sprintf("agent-%03d", i))
 	}
@@ -92,19 +89,7 @@ func (w *world) Withdrawals() uint64 {
 	return uint64(len(w.stamps))
 }
 
-func (w *world) CountingLevelAt() uint64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.levelAt
-}
-
-// finalize brings the world to the counting level.
-func (w *world) finalize() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.stamps = append(w.stamps, rand.Uint64())
-	w.levelAt = min(w.levelAt, uint64(len(w.stamps)))
-}
+func (w *world) FormerRules() bool { return w.former }
 
 func (w *world) WithdrawalStamp(n uint64) (uint64, bool) {
 	w.mu.Lock()
@@ -147,11 +132,8 @@ func (w *world) void(origin string, since, until uint64) {
 	}
 }
 
-// withdraw revokes an enrolment, or voids some of an origin's time. The third time, a lab below the counting level is upgraded too.
+// withdraw revokes an enrolment, or voids some of an origin's time.
 func (w *world) withdraw() {
-	if w.Withdrawals() == 2 && w.CountingLevelAt() == identity.Never {
-		w.finalize()
-	}
 	m := pick(w.rng, w.claims...)
 	if w.rng.IntN(3) == 0 {
 		w.revoke(pick(w.rng, w.enrolments...))

@@ -11,17 +11,17 @@ import (
 	"tallowreach.example/echomem/test/lengthy"
 )
 
-// These are the commits of the releases that this one must link with, and be able to go back to, by their highest feature level.
+// These are the commits of releases. This one opens the folders of all three, but links only with the last, and can go back only to that.
 const (
 	Level2Release = "1a5a7f9"
 	Level3Release = "de97a1f"
 	LastRelease   = "4fc47e43"
 )
 
-// ReleasedBinary is BinaryOf the oldest of those.
+// ReleasedBinary is BinaryOf the last release.
 func ReleasedBinary(t testing.TB) string {
 	t.Helper()
-	return BinaryOf(t, Level2Release)
+	return BinaryOf(t, LastRelease)
 }
 
 // BinaryOf builds a release from git's history, once for all tests and runs: the user's cache folder keeps it. That makes the test a lengthy one.

@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"slices"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/roster"
@@ -101,63 +100,6 @@ func (t *Table) inSyncSince(at time.Duration) bool {
 		}
 	}
 	return true
-}
-
-// owingLevel is the feature level of the first release that passes on who owes.
-const owingLevel = 4
-
-// AgesFor is Ages for a peer whose release knows a feature level. An earlier release would count a node that owes or may owe,
-// and have others count it, so it is told that the node is untrusted. If too few would be left, only those that
-// Connected leaves out are hidden, which gives it the same number. If that is still too many, only those that owe are.
-func (t *Table) AgesFor(now time.Duration, level uint64) []byte {
-	if t.hides(now, level) {
-		return nil
-	}
-	if level < owingLevel {
-		doubted := t.all(t.owes || t.mayOwe, func(e *entry) bool { return e.owes || e.mayOwe })
-		for _, hidden := range []roster.Set{doubted, t.uncounted(now), t.AllOwing()} {
-			if ages := t.agesDistrusting(now, hidden); ages != nil {
-				return ages
-			}
-		}
-	}
-	return t.Ages(now)
-}
-
-// uncounted returns the nodes that owe, and those of the machine that leftOut names.
-func (t *Table) uncounted(now time.Duration) roster.Set {
-	_, together, machine := t.leftOut(now, t.Believed())
-	nodes, owing := t.roster.NewSet(), t.AllOwing()
-	for rank := range t.entries {
-		if owing.Has(rank) || together > 0 && t.roster.Nodes[rank].Host == machine {
-			nodes.Add(rank)
-		}
-	}
-	return nodes
-}
-
-// agesDistrusting is Ages with some nodes marked as untrusted. That takes them out of the reader's 45% too, so it returns nil
-// unless the others are a majority. Their watermarks must be young, so that this ends before any reads would stop.
-func (t *Table) agesDistrusting(now time.Duration, hidden roster.Set) []byte {
-	ages := slices.Clone(t.Ages(now))
-	sound, counted := 0, 0
-	for rank := range t.entries {
-		e := &t.entries[rank]
-		if e.counts() {
-			counted++
-		}
-		switch {
-		case ages[rank] == 0:
-		case hidden.Has(rank):
-			ages[rank] |= untrustedBit
-		case e.counts() && (rank == t.roster.Rank && t.Believed() || e.covered(now+Lifetime/2)):
-			sound++
-		}
-	}
-	if 2*sound <= counted {
-		return nil
-	}
-	return ages
 }
 
 // AllOwing returns the nodes that owed at their watermarks in Ages, or nil if there are none.

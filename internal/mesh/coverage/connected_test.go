@@ -78,60 +78,6 @@ func TestAfterARetirementOnlyASyncWithAllMakesConnectedWhole(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseCountsARefilledNodeOnlyIfReadsNeedIt(t *testing.T) {
-	n := newRefilled(t)
-	coveredAt := func(level uint64) bool {
-		b, _ := n.roster.View.Node("b")
-		peer := coverage.New(time.Hour, roster.New(n.roster.View, b.Enrolment), true)
-		peer.Merge(n.now, n.AgesFor(n.now, level), nil, nil, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
-		return peer.Covers(n.roster.Rank, n.now)
-	}
-	if n.syncWith("b", "c", "d"); coveredAt(3) || !coveredAt(4) {
-		t.Errorf("beside a majority, it is covered at level 3: %v, and at 4: %v", coveredAt(3), coveredAt(4))
-	}
-	if n.now += coverage.Lifetime * 3 / 4; !coveredAt(3) {
-		t.Error("it is not covered though the majority is about to lapse")
-	}
-}
-
-func TestAnEarlierReleaseIsNotToldToCountARebootedNode(t *testing.T) {
-	n := newRefilled(t)
-	n.syncWith("b", "c", "d", "e")
-	rank := func(name string) int {
-		peer, _ := n.roster.View.Node(name)
-		return n.roster.RankOf(peer)
-	}
-	covered := func(rebooted, refilled []string) (names string) {
-		n.syncWith("b", "c", "d")
-		var sets [2]roster.Set
-		for i, some := range [][]string{rebooted, refilled} {
-			sets[i] = n.roster.NewSet()
-			for _, name := range some {
-				sets[i].Add(rank(name))
-			}
-		}
-		order := n.roster.OrderOf(n.roster.Keys)
-		n.Merge(n.now+1, n.Ages(n.now), sets[0], sets[1], nil, order, true, nil)
-		peer := coverage.New(time.Hour, roster.New(n.roster.View, n.roster.Nodes[rank("e")].Enrolment), true)
-		peer.Merge(n.now+1, n.AgesFor(n.now+1, 3), nil, nil, nil, order, true, nil)
-		for _, name := range []string{"a", "b", "c", "d"} {
-			if peer.Covers(rank(name), n.now+1) {
-				names += name
-			}
-		}
-		return names
-	}
-	if got := covered([]string{"b"}, nil); got != "acd" {
-		t.Errorf("with b rebooted, it covers %s", got)
-	}
-	if got := covered([]string{"b"}, []string{"c"}); got != "abd" {
-		t.Errorf("with c refilled as well, so that only one can be spared, it covers %s", got)
-	}
-	if got := covered([]string{"b", "c", "d"}, nil); len(got) != 3 || got[0] != 'a' {
-		t.Errorf("with three rebooted, it covers %s", got)
-	}
-}
-
 func TestARefillingNodeDoesNotCountItselfBesideOthers(t *testing.T) {
 	n := newRefilled(t)
 	n.Distrust(n.now)

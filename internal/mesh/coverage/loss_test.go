@@ -42,8 +42,6 @@ func meeting(t *testing.T, disks []string, oneMachine bool) *coverage.Table {
 			unproven.Add(rank)
 		case "blank":
 			blank.Add(rank)
-		case "earlier-release":
-			r.Nodes[rank].Level = 3
 		}
 	}
 	table.Merge(time.Hour, ages, unproven, nil, blank, r.OrderOf(r.Keys), false, nil)
@@ -54,7 +52,6 @@ func TestWhichDisksEndTheWaitOfBlankOnes(t *testing.T) {
 	for disks, want := range map[string]bool{
 		"blank blank trusted": true, "blank rebooted rebooted": true, "rebooted rebooted blank": true, "copy copy copy": true, "rebooted": true,
 		"blank blank copy": false, "copy blank blank": false, "blank blank rebooted": false, "rebooted blank blank": false,
-		"copy earlier-release earlier-release": false,
 	} {
 		table := meeting(t, strings.Fields(disks), false)
 		if v := table.Judge(time.Hour); v.Earned != want || !want && !strings.Contains(v.Reason, "found --again") {
@@ -71,21 +68,6 @@ func TestALabOnOneMachineOutlastsARebootAndALostDisk(t *testing.T) {
 	for disks, want := range map[string]bool{"blank rebooted rebooted": true, "rebooted rebooted blank": true, "blank blank copy": false} {
 		if v := meeting(t, strings.Fields(disks), true).Judge(time.Hour); v.Earned != want {
 			t.Errorf("%s: it has earned trust: %t; %s", disks, v.Earned, v.Reason)
-		}
-	}
-}
-
-func TestAnEarlierReleaseHearsOfNoRebootedDiskThatCannotEndAWait(t *testing.T) {
-	for disks, want := range map[string]int{
-		"rebooted earlier-release": 0, "rebooted blank earlier-release": 0, "blank rebooted earlier-release": 0,
-		"rebooted trusted earlier-release": 1, "rebooted rebooted earlier-release": 2,
-	} {
-		table := meeting(t, strings.Fields(disks), false)
-		if told := table.UnprovenFor(time.Hour, 3).Len(); told != want {
-			t.Errorf("%s: it hears of %d", disks, told)
-		}
-		if told := table.UnprovenFor(time.Hour, 4).Len(); told != strings.Count(disks, "rebooted") {
-			t.Errorf("%s: this release hears of %d", disks, told)
 		}
 	}
 }

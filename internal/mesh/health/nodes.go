@@ -1,13 +1,13 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
-	"tallowreach.example/echomem/internal/release"
 )
 
 // silentAfter is how long a node may go unheard. It leaves room for a reply within the promised 10 s.
@@ -37,23 +37,13 @@ type Node struct {
 	Warnings []string
 	// Full is set if it has no room for publishes, and is not Silent.
 	Full bool
-	// MayHaveGoneBack is set if its disk could not save word of a change of release, and its report does not show its level either.
-	// It is also set if a node that is not Silent reports that it has.
-	MayHaveGoneBack bool
+	// Level is the highest feature level that its release knew when it last reported, or 0.
+	Level int
 }
 
 // SureLevel returns the highest feature level that the node is sure to know, given the one that it last announced.
-func (n *Node) SureLevel(announced int) int {
-	const lastUnreported = 3
-	if n.MayHaveGoneBack {
-		return min(announced, lastUnreported)
-	}
-	return announced
-}
-
-func mayHaveGoneBack(r *wire.Report) bool { return r.Level == 0 && (r.Full || cannotWrite(r)) }
-
-func cannotWrite(r *wire.Report) bool { return State(r.State) == CatchingUp && r.Why == SlowDisk }
+// One that goes back a release on a full disk cannot announce that, but its report shows it.
+func (n Node) SureLevel(announced int) int { return min(announced, cmp.Or(n.Level, announced)) }
 
 // ownState returns what this node should report. That it is catching up is left to the readings of its clock, unless it cannot write.
 func (t *Table) ownState() (State, string) {
@@ -74,14 +64,13 @@ func (t *Table) ownState() (State, string) {
 func (t *Table) Nodes(ready bool) map[string]Node {
 	r, now := t.links.Roster(), t.links.Now()
 	nodes := make(map[string]Node, r.Len())
-	var goneBack []uint64
 	for rank, key := range r.Keys {
 		report := t.reports[key].Report
 		heard, catchingUp := t.config.Clocks.Heard(rank)
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
 		}
-		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, mayHaveGoneBack(&report)}
+		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, int(report.Level)}
 		switch {
 		case !n.Seen || n.Age > silentAfter:
 			n.State, n.Why, n.Full = Silent, "", false
@@ -91,34 +80,8 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 			n.State = CatchingUp
 		}
 		nodes[r.Nodes[rank].Name] = n
-		if n.State != Silent {
-			goneBack = append(goneBack, report.GoneBack...)
-		}
-	}
-	for _, key := range goneBack {
-		if rank, listed := slices.BinarySearch(r.Keys, key); listed && t.reports[key].Level == 0 { // or it has been upgraded since
-			n := nodes[r.Nodes[rank].Name]
-			n.MayHaveGoneBack = true
-			nodes[r.Nodes[rank].Name] = n
-		}
 	}
 	return nodes
-}
-
-// goneBack returns this node's wire.Report.GoneBack.
-func (t *Table) goneBack() (keys []uint64) {
-	r := t.links.Roster()
-	for _, l := range t.links.All() {
-		if !l.Open() || l.Hello().Level >= release.Level {
-			continue
-		}
-		key := roster.Key(*l.Peer())
-		if rank, listed := slices.BinarySearch(r.Keys, key); listed && int(l.Hello().Level) < r.Nodes[rank].Level {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
 }
 
 // absentWarning says that the lab is near to stopping its reads. Its words do not change with the number, or all nodes would report each change.
@@ -150,3 +113,5 @@ func (t *Table) Witnesses() (ids []links.ID) {
 	}
 	return ids
 }
+
+func cannotWrite(r *wire.Report) bool { return State(r.State) == CatchingUp && r.Why == SlowDisk }

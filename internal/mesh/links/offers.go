@@ -7,12 +7,8 @@ import (
 	"tallowreach.example/echomem/internal/pack"
 )
 
-const (
-	// packingLevel is the feature level from which links carry packed blocks.
-	packingLevel = 3
-	// pieceBytes is the most of a dictionary that a live claim may have to wait behind.
-	pieceBytes = 32 << 10
-)
+// pieceBytes is the most of a dictionary that a live claim may have to wait behind.
+const pieceBytes = 32 << 10
 
 // offer is a dictionary that this node has offered on a link.
 type offer struct {
@@ -61,22 +57,16 @@ func (l *Link) Offering() bool {
 	return slices.ContainsFunc(l.offers.standing, func(o *offer) bool { return !o.answered })
 }
 
-// Packs reports whether the lab's level allows packed claims.
-func (t *Table) Packs() bool { return t.roster.View.Level() >= packingLevel }
-
-// PacksOn reports whether l may carry them.
-func (t *Table) PacksOn(l *Link) bool { return l.open && l.hello.Level >= packingLevel && t.Packs() }
-
-// Offer has the peer get a dictionary, unless an offer of it stands or the link must stay plain.
+// Offer has the peer get a dictionary, unless an offer of it stands.
 func (t *Table) Offer(l *Link, d *pack.Dictionary) {
-	if t.PacksOn(l) && l.offers.find(d) == nil {
+	if l.open && l.offers.find(d) == nil {
 		t.offer(l, d, false)
 	}
 }
 
 // OfferAsLab is Offer for a child in the first tree, which is also to pack its claims with d.
 func (t *Table) OfferAsLab(l *Link, d *pack.Dictionary) {
-	if l.offers.lab != d.ID() && t.PacksOn(l) {
+	if l.offers.lab != d.ID() && l.open {
 		l.offers.lab = d.ID()
 		t.offer(l, d, true)
 	}

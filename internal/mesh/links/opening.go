@@ -172,6 +172,10 @@ func (t *Table) addReleases() {
 }
 
 func (t *Table) opened(l *Link) {
+	if IsBelowFloor(l.hello, t.Registry.View()) {
+		t.refuse(l, Stranger{Release: l.hello.Release, belowFloor: true})
+		return
+	}
 	l.open = true
 	t.Host.Opened(l)
 }

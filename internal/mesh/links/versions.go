@@ -7,20 +7,26 @@ import (
 	"strings"
 	"time"
 
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/release"
 )
 
-// Stranger is a peer that speaks no version of the protocol that this node does.
+// Stranger is a peer that speaks no version of the protocol that this node does, or runs below the floor of feature levels.
 type Stranger struct {
 	Name string
 	// Release is as the peer gave it. It is empty before version 4.
 	Release         string
 	Lowest, Highest uint8
+	belowFloor      bool
 	metAt           time.Duration
 }
 
 // String names the peer and both nodes' versions, for an operator.
 func (s Stranger) String() string {
+	if s.belowFloor {
+		return fmt.Sprintf("%s runs release %.40q below feature level %d, so it cannot link with this node; upgrade it", s.Name, s.Release, release.Floor)
+	}
 	release := fmt.Sprintf("release %.40q", s.Release)
 	if s.Release == "" {
 		release = "release 0.2.0 or older"
@@ -42,10 +48,20 @@ func (t *Table) negotiate(l *Link, hello *wire.Hello) bool {
 		delete(t.strangers, l.peer.Name)
 		return true
 	}
-	s := Stranger{l.peer.Name, hello.Release, hello.Lowest, hello.Highest, t.now}
+	t.refuse(l, Stranger{Release: hello.Release, Lowest: hello.Lowest, Highest: hello.Highest})
+	return false
+}
+
+func (t *Table) refuse(l *Link, s Stranger) {
+	s.Name, s.metAt = l.peer.Name, t.now
 	t.strangers[s.Name] = s
 	t.Drop(l, s.String())
-	return false
+}
+
+// IsBelowFloor reports whether a peer runs below release.Floor, given all its records. A release that knows no
+// level above the floor runs at the lab's finalized one: 0.5.0 counts by the rules of level 3 until `upgrade finalize`.
+func IsBelowFloor(peer *wire.Hello, records *identity.View) bool {
+	return peer.Level <= release.Floor && min(int(peer.Level), records.FinalizedLevel()) < release.Floor
 }
 
 // Strangers returns, by name, those that have been met in the last minute and have not linked since.

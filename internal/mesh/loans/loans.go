@@ -19,8 +19,6 @@ const (
 	mostRunning, mostOthers = 8, 2
 	gotBytes                = 256 << 10
 	patience                = 10 * time.Second
-	// level is the feature level of the first release that answers.
-	level = 3
 )
 
 // Store is the part of the store that is lent from.
@@ -90,8 +88,6 @@ func (t *Table) Advance() {
 		t.links.Drop(t.link, "the peer does not answer")
 	}
 	switch {
-	case t.link.Hello() != nil && t.link.Hello().Level < level:
-		t.end(nil, nil)
 	case t.link.Closed():
 		t.end(nil, errors.New(t.link.Cause()))
 	case t.link.Open() && !r.sent:

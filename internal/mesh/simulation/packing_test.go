@@ -120,28 +120,8 @@ func (c *shunCounter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (w *world) allowPacking() {
-	record, err := w.lab.Authority.RaiseLevel(3)
-	w.must(err)
-	_, err = w.registry.Add(record)
-	w.must(err)
-}
-
-func TestALabStaysPlainUntilItsLevelIsRaised(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 5, rate: 100})
-	pieces := w.countPieces()
-	w.all[0].train(0)
-	w.run(5 * time.Second)
-	atMost(t, "bytes of dictionaries, and packed claims", *pieces+len(w.all[0].store.frames), 0)
-	w.allowPacking()
-	w.run(3 * time.Second)
-	w.packsWith(0)
-}
-
 func packingLab(t *testing.T, s setup) *world {
 	w := running(t, s)
-	w.allowPacking()
 	w.all[0].train(0)
 	w.run(5 * time.Second)
 	return w
@@ -231,30 +211,6 @@ func TestABusyPublisherPacksItsOwnClaims(t *testing.T) {
 	}
 }
 
-func TestALinkWithAnOlderReleaseStaysPlain(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, setup{nodes: 30, rate: 100})
-	w.allowPacking()
-	old := []*node{w.all[2], w.all[15]} // one is under the root, and one is sent waves that are passed on
-	for _, n := range old {
-		n.tamper = func(m wire.Message) wire.Message {
-			if hello, is := m.(*wire.Hello); is {
-				hello.Level = 2
-			}
-			return m
-		}
-	}
-	w.all[0].train(0)
-	w.startAll(time.Second)
-	w.run(20 * time.Second)
-	w.converge(10 * time.Second)
-	for _, n := range old {
-		if len(n.store.dictionaries) > 0 || len(w.all[0].store.frames) == 0 {
-			t.Errorf("rank %d has %v, and the root %v", n.rank, n.packedWith(0), w.all[0].packedWith(0))
-		}
-	}
-}
-
 func TestAPeerCannotFillADiskWithDictionaries(t *testing.T) {
 	t.Parallel()
 	w := packingLab(t, setup{nodes: 2, rate: 20})
@@ -269,7 +225,6 @@ func TestAPeerCannotFillADiskWithDictionaries(t *testing.T) {
 func TestAFalseDictionaryIsNotTaken(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 5, rate: 50})
-	w.allowPacking()
 	liar, lies := w.all[0], 0
 	liar.lie(func(m wire.Message) wire.Message {
 		if offer, is := m.(*wire.Offer); is {

@@ -28,10 +28,8 @@ type Report struct {
 	Full bool
 	// Notice is what its API has for the others'.
 	Notice string
-	// Level is the highest feature level that its release knows. One from before level 4 neither gives it nor passes it on.
+	// Level is the highest feature level that its release knows.
 	Level uint64
-	// GoneBack has the keys, rising, of the peers that have greeted it with a lower level than the roster gives them.
-	GoneBack []uint64
 }
 
 func (m *Health) fields(c *codec) {
@@ -63,5 +61,5 @@ func (m *Report) fields(c *codec) {
 	c.flag(10, &m.Full)
 	c.text(11, &m.Notice)
 	number(c, 190, &m.Level)
-	c.keys(230, &m.GoneBack)
+	// Field 230 is reserved.
 }

@@ -19,11 +19,9 @@ func (r laterRecords) mayChange(finding uint64) (may bool) {
 	return r.touched == nil || r.touched(finding, func(first uint64) bool { may = first == finding; return false }) != nil || may
 }
 
-// touchFew reports whether TouchedBetween has all that the records between two marks can make news of. A void or a revocation changes
-// the count only near its own agents' claims, but cited wherever those are cited. New rules may change any.
-func (w *Watch) touchFew(v *query.View, before, after query.RecordsMark) bool {
-	return w.query.MinCited == 0 && v.AsOf(before).FormerRules() == v.AsOf(after).FormerRules()
-}
+// touchFew reports whether TouchedBetween has all that records can make news of. A void or a revocation changes
+// the count only near its own agents' claims, but cited wherever those are cited.
+func (w *Watch) touchFew() bool { return w.query.MinCited == 0 }
 
 // noteLaterRecords brings ahead up to date. Without it a watch that is behind would evaluate each finding again for every record, and fall further behind.
 func (w *Watch) noteLaterRecords(v *query.View) (err error) {
@@ -37,7 +35,7 @@ func (w *Watch) noteLaterRecords(v *query.View) (err error) {
 		next.Arrival, _ = recordsAfter(v, known)
 		next.before, _ = v.RecordsMark(known)
 		next.after, _ = v.RecordsMark(next.Withdrawals)
-		next.listable = w.touchFew(v, next.before, next.after)
+		next.listable = w.touchFew()
 		w.ahead, known = append(w.ahead, next), next.Withdrawals
 	}
 	for i := 0; i < len(w.ahead) && err == nil; i++ {

@@ -13,10 +13,8 @@ type givers struct {
 
 // expose takes a finding that stays in part.
 func (m *Marking) expose(finding uint64) {
-	if !m.far.Former {
-		m.givers.exposed.Add(finding)
-		m.givers.due.Add(finding)
-	}
+	m.givers.exposed.Add(finding)
+	m.givers.due.Add(finding)
 }
 
 // markAffected notes that more of a finding stays.

@@ -16,8 +16,10 @@ import (
 type Records interface {
 	Signer(claim.EnrolmentID) (identity.Signer, bool)
 	Withdrawals() uint64
-	CountingLevelAt() uint64
 }
+
+// FormerRecords is Records that may ask for the rules of counting.SignerTable.FormerRules. Only those of a proof do.
+type FormerRecords interface{ FormerRules() bool }
 
 // State is the part of the tally that is kept in memory. It never changes.
 type State struct {
@@ -97,7 +99,8 @@ func (t *signerTable) load() error {
 
 // refresh reads the records again.
 func (t *signerTable) refresh() {
-	t.enroller, t.Unknown = counting.NewEnroller(t.records.Withdrawals(), t.records.CountingLevelAt()), 0
+	former, asks := t.records.(FormerRecords)
+	t.enroller, t.Unknown = counting.NewEnroller(t.records.Withdrawals(), asks && former.FormerRules()), 0
 	for _, id := range t.ids {
 		t.enter(id)
 	}

@@ -19,8 +19,6 @@ import (
 
 type everyone struct{}
 
-func (everyone) CountingLevelAt() uint64 { return 0 }
-
 func (everyone) Withdrawals() uint64 { return 0 }
 
 func (everyone) Signer(id claim.EnrolmentID) (identity.Signer, bool) {

@@ -43,8 +43,6 @@ type Added struct {
 	MayHaveExpired bool `json:"may_have_expired,omitzero"`
 	// LostRecords is set if it lacks records that the authority had issued by then.
 	LostRecords bool `json:"lost_records,omitzero"`
-	// Outdated is set if the node's release places no bookmarks.
-	Outdated bool `json:"-"`
 }
 
 // Add makes a snapshot of a node, and fetches only what the last one lacks.
@@ -122,7 +120,7 @@ func (r *run) add(ctx context.Context, last bool) (Added, error) {
 	lost := s.Root.Lacking > 0
 	return Added{
 		Snapshot: describe(file, &s), New: r.fetched, Bytes: f.written,
-		Lost: lost, MayHaveExpired: lost && !r.lacksYoung.Load(), LostRecords: s.LacksRecords, Outdated: r.outdated,
+		Lost: lost, MayHaveExpired: lost && !r.lacksYoung.Load(), LostRecords: s.LacksRecords,
 	}, nil
 }
 

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 
@@ -23,14 +22,11 @@ func (f *Folder) name(lab string) (string, error) {
 	return fmt.Sprintf("%x-%x", dir.Ino, mark.ModTime().UnixNano()), err
 }
 
-// announce tells the lab that a run has fixed its claims, or that they are saved. A node of an earlier release takes no such word.
+// announce tells the lab that a run has fixed its claims, or that they are saved.
 func (f *Folder) announce(ctx context.Context, node *client.Client, lab, asOf string, saved bool) error {
 	name, err := f.name(lab)
 	if err == nil {
 		_, err = node.NoteBackup(ctx, asOf, name, saved)
-	}
-	if client.StatusCode(err) == http.StatusNotFound {
-		return nil
 	}
 	return err
 }

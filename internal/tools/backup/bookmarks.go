@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -39,11 +38,11 @@ func notAmong(held, wanted []client.Bookmark) []client.Bookmark {
 // seriesOf returns that of the bookmark which a node gets when all of a snapshot has been restored to it.
 func seriesOf(file string) string { return file[strings.LastIndexByte(file, '-')+1:][:16] }
 
-// leaveBookmark does that, with those that it Includes, if the node and the token allow.
+// leaveBookmark does that, with those that it Includes, if the token allows.
 // Otherwise the next run needs to come before the next drop.
 func leaveBookmark(ctx context.Context, node *client.Client, began client.Challenge, s *snapshot) error {
 	_, err := node.RestoredSnapshot(ctx, began, s.series, s.Includes)
-	if client.StatusCode(err) == http.StatusNotFound || client.TypeOf(err) == client.ProblemNotOperator {
+	if client.TypeOf(err) == client.ProblemNotOperator {
 		return nil
 	}
 	return err
@@ -55,11 +54,6 @@ func (r *run) bookmark(ctx context.Context, s *snapshot, held []client.Bookmark)
 	unproven := notAmong(held, s.Bookmarks)
 	s.Bookmarks, s.AsOf, s.series = nil, "", ""
 	switch {
-	case client.StatusCode(err) == http.StatusNotFound:
-		r.outdated = true
-		if s.Root.Lacking == 0 {
-			s.AsOf = r.asOf
-		}
 	case err != nil:
 		return err
 	case s.Root.Lacking == 0, r.proven && r.behind:

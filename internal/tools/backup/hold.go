@@ -5,25 +5,18 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
-	"strings"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/pack/parcel"
 )
 
-// holdsLevel is the feature level of the first release whose nodes keep holds.
-const holdsLevel = 4
-
 // A hold keeps a lab from answering with half of a restore. It is placed only once there is a claim to bring.
 type hold struct {
 	node   *client.Client
 	source *backedUp
-	// unaware names the nodes that would ignore it, if the lab answered reads as the restore began.
-	unaware []string
-	// placed is set once the lab may have it, waived if the restore goes on without, and sentAll once there are no more claims.
-	placed, waived, sentAll bool
+	// placed is set once the lab may have it, and sentAll once there are no more claims.
+	placed, sentAll bool
 	// noted is set if this run has been the first to note the restore in its source.
 	noted bool
 	// clock is that of some claim which it has brought.
@@ -32,62 +25,15 @@ type hold struct {
 	ended []string
 }
 
-// newHold must come before any record is restored, since those bring back a lost lab's nodes.
-func newHold(ctx context.Context, node *client.Client, start client.Status, source *backedUp) (*hold, error) {
-	h := &hold{node: node, source: source, clock: 1}
-	if start.FeatureLevel >= holdsLevel {
-		return h, nil
-	}
-	roster, err := node.RosterHealth(ctx)
-	nodes := slices.DeleteFunc(roster.Nodes, func(n client.Member) bool { return n.Health == client.Silent }) // a dead machine stops no restore
-	serving := start.State == client.Ready
-	for _, n := range nodes {
-		serving = serving || n.Health == client.OK
-		if n.FeatureLevel < holdsLevel {
-			h.unaware = append(h.unaware, n.Name)
-		}
-	}
-	if !serving || len(h.unaware) == len(nodes) { // a lab whose upgrade has not begun restores as its own release does
-		h.unaware = nil
-	}
-	slices.Sort(h.unaware)
-	if err == nil && !serving {
-		err = checkUpgraded(start.Node, nodes)
-	}
-	return h, err
-}
-
-// checkUpgraded refuses a node of an earlier release in a lab that waits, if an upgraded one runs. That one would never hear of the
-// restore, and so would give no export for lack of the claims from after the backup.
-func checkUpgraded(name string, running []client.Member) error {
-	old := slices.ContainsFunc(running, func(n client.Member) bool { return n.Name == name && n.FeatureLevel < holdsLevel })
-	i := slices.IndexFunc(running, func(n client.Member) bool { return n.FeatureLevel >= holdsLevel && !n.Ephemeral })
-	if !old || i < 0 {
-		return nil
-	}
-	return fmt.Errorf("nothing was restored: %s runs a release that cannot tell the upgraded nodes of a restore; "+
-		"upgrade it, or restore through one of those, such as %s", name, running[i].Name)
-}
-
 // place comes before each request with claims that the node lacks, and is given the span of their clocks.
 func (h *hold) place(ctx context.Context, earliest, latest uint64) error {
-	if h.waived {
-		return nil
-	} else if len(h.unaware) > 0 {
-		return fmt.Errorf("no claim was restored: these nodes run a release that would answer with half of the restore: %s; "+
-			"upgrade each first", strings.Join(h.unaware, ", "))
-	}
 	if !h.placed && !h.noted {
 		h.noted = h.source.begin()
 	}
 	h.clock = max(h.clock, earliest)
 	_, err := h.node.HoldReads(ctx, h.source.name, earliest, latest)
-	switch {
-	case client.TypeOf(err) == client.ProblemNotOperator:
+	if client.TypeOf(err) == client.ProblemNotOperator {
 		return fmt.Errorf("the lab must hold back its reads until the restore is whole: %w", err)
-	case client.StatusCode(err) == http.StatusNotFound: // the node is yet to be upgraded
-		h.waived = true
-		return nil
 	}
 	h.placed = h.placed || client.StatusCode(err)/100 != 4
 	return err
@@ -95,9 +41,6 @@ func (h *hold) place(ctx context.Context, earliest, latest uint64) error {
 
 // placeFor is place for the claims of an export's lines that the node lacks, if there are any.
 func (h *hold) placeFor(ctx context.Context, lines []byte) error {
-	if h.waived {
-		return nil
-	}
 	var keys []parcel.Key
 	for line := range bytes.Lines(lines) {
 		if id, err := idIn(line); err == nil {
@@ -108,7 +51,7 @@ func (h *hold) placeFor(ctx context.Context, lines []byte) error {
 	}
 	slices.SortFunc(keys, parcel.Key.Compare)
 	held, err := newUploader(h.node).held(ctx, len(keys), func(i int) parcel.Key { return keys[i] })
-	if err != nil && client.StatusCode(err) != http.StatusNotFound {
+	if err != nil {
 		return err
 	}
 	var lacking []parcel.Key
@@ -129,7 +72,7 @@ func (h *hold) release(ctx context.Context) (held bool, err error) {
 		return h.placed, nil
 	}
 	reply, err := h.end(ctx, h.source.name)
-	if !h.placed && (client.TypeOf(err) == client.ProblemNotOperator && h.answersReads(ctx) || client.StatusCode(err) == http.StatusNotFound) {
+	if !h.placed && client.TypeOf(err) == client.ProblemNotOperator && h.answersReads(ctx) {
 		return false, nil
 	}
 	known := reply.Unfinished

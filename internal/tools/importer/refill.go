@@ -19,7 +19,7 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client, changed ti
 		if err != nil {
 			return err
 		}
-		k.agent, k.level = status.Agent, status.FeatureLevel
+		k.agent = status.Agent
 		for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
 			if horizon != nil && horizon.After(k.expired) {
 				k.expired = *horizon

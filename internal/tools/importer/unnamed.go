@@ -16,11 +16,8 @@ import (
 	"tallowreach.example/echomem/internal/pause"
 )
 
-// A claim that was signed below lineLevel records no place unless that is its key. It is known by all that it says, among the agent's claims
+// A claim that was signed below feature level 4 records no place unless that is its key. It is known by all that it says, among the agent's claims
 // since the file changed. That is a guess, and the order of lines has a meaning. So once a line is new, so are the later ones in its finding.
-
-// lineLevel is the feature level from which a claim can have a line.
-const lineLevel = 4
 
 // fileTick is how far behind a file's date may be, since systems date files by a coarse clock.
 const fileTick = 10 * time.Millisecond

@@ -42,16 +42,12 @@ type Audit struct {
 	Inquiry Inquiry
 }
 
-// A lot is claims of one origin. If old is set, they last here and are from before the horizon.
+// A lot is claims of one origin.
 type lot struct {
 	ids *queue
-	old bool
 	// surplus is that of their Confirms.
 	surplus bool
 }
-
-// keepsOldCopies is the feature level of the first release in which a cut discards no copy. Any other must adopt an old claim.
-const keepsOldCopies = 3
 
 // A pass goes once over the open claims with one peer, a page at a time.
 type pass struct {
@@ -144,7 +140,7 @@ func (a *Audit) Begin(listed func(stillOpen uint64)) {
 		maps.DeleteFunc(a.Inquiry.waiting, func(name string, _ []claim.ID) bool { return !away[name] && doubtful[name] == nil })
 		a.Inquiry.begin(doubtful, unheard, lacked)
 		stillOpen := a.UnderReplicated()
-		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, slices.Concat(lots(byOrigin, lot{}), lots(old, lot{old: true}), lots(surplus, lot{surplus: true})), nil
+		a.doubted, a.open, a.pass = listed != nil || stillOpen > 0, slices.Concat(lots(byOrigin, lot{}), lots(old, lot{}), lots(surplus, lot{surplus: true})), nil
 		for _, p := range a.peers.All() {
 			p.Vouched, p.Audit.Polled = p.Vouched-min(p.Vouched, before[p]), false
 		}
@@ -215,8 +211,7 @@ func (a *Audit) makePage(s *pass) {
 	if s.sending && s.at == 0 {
 		most = firstPage
 	}
-	adopt := a.open[s.origin].old && s.peer.Link.Peer().Level < keepsOldCopies
-	page := &wire.Confirm{Cut: a.own(), Adopt: adopt, Surplus: a.open[s.origin].surplus, IDs: ids.front(min(ids.len-s.lacked, most))}
+	page := &wire.Confirm{Cut: a.own(), Surplus: a.open[s.origin].surplus, IDs: ids.front(min(ids.len-s.lacked, most))}
 	for i := range page.IDs {
 		page.Pending = append(page.Pending, uint16(i))
 	}

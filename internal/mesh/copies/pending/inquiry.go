@@ -12,9 +12,6 @@ import (
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
-// answersInquiries is the feature level of the first release that does.
-const answersInquiries = 4
-
 // An Inquiry ends the copies that have outlasted their claims. A holder that is away while a claim is accepted and expires cannot
 // tell its copy from the last one of a claim that still waits. So it asks the claim's own node, one node at a time.
 //
@@ -87,7 +84,7 @@ func (q *Inquiry) advance() {
 		switch l := q.link; {
 		case l == nil:
 			q.visit(q.unasked.names()[0])
-		case l.Closed() || q.unasked[l.Peer().Name].len == 0 || l.Open() && l.Hello().Level < answersInquiries:
+		case l.Closed() || q.unasked[l.Peer().Name].len == 0:
 			name := l.Peer().Name
 			if !l.Closed() {
 				q.heard[name] = cmp.Or(q.hearing[name], q.heard[name])

@@ -1,0 +1,91 @@
+//go:build linux
+
+package test
+
+import (
+	"crypto/sha256"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lab"
+)
+
+// filesOf returns the hash of each file in a folder. The lock, which has the last process's id, is left out.
+func filesOf(t *testing.T, dir string) map[string][32]byte {
+	hashes := map[string][32]byte{}
+	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || entry.Name() == "lock" {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		hashes[path] = sha256.Sum256(content)
+		return err
+	}))
+	return hashes
+}
+
+// labBelowTheFloor is three nodes that one release made and another runs. They hold a finding with two witnesses.
+func labBelowTheFloor(t *testing.T, madeBy, runBy string) (l *lab.Lab, finding string) {
+	l = lab.New(t, lab.Plan{Nodes: 3, Binary: lab.BinaryOf(t, madeBy)})
+	l.Binary = lab.BinaryOf(t, runBy)
+	l.Start(l.All()...)
+	awaitWhole(l)
+	agentOf(t, l, 0, 0).publish(observation("libfoo"))
+	finding = agentOf(t, l, 1, 0).publish(observation("libfoo")).Finding
+	l.AwaitAgreed(l.All()...)
+	return l, finding
+}
+
+func TestALabBelowTheFloorIsUpgradedOnlyAsAWhole(t *testing.T) {
+	t.Parallel()
+	for name, releases := range map[string][2]string{
+		"0.3.0": {lab.Level2Release, lab.Level2Release}, "0.4.0": {lab.Level3Release, lab.Level3Release},
+		"0.5.0, not finalized": {lab.Level3Release, lab.LastRelease},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l, finding := labBelowTheFloor(t, releases[0], releases[1])
+			older, r := l.Binary, &roller{Lab: l, t: t}
+			l.Stop(0)
+			before := filesOf(t, l.NodeDir(0))
+			r.wantStops(lab.Binary(t), 0, "nothing was changed", "n0001, n0002", "0.5.0", "upgrade finalize")
+			same(t, "its files", filesOf(t, l.NodeDir(0)), before)
+			l.Start(0)
+			awaitWhole(l)
+
+			l.Stop(l.All()...)
+			l.Binary = lab.Binary(t)
+			l.Start(0, 1)
+			l.AwaitReady(0)
+			l.Binary = older // one is forgotten
+			l.Start(2)
+			wantWarning(t, l, 0, "version", "below feature level 4")
+			l.Stop(2)
+			l.Binary = lab.Binary(t)
+			l.Start(2)
+			awaitWhole(l)
+			same(t, "the level", levelOf(agentOf(t, l, 2, 0)), 4)
+			agentOf(t, l, 2, 0).publish(observation("libfoo"))
+			l.AwaitAgreed(l.All()...)
+			same(t, "the count", get[httpapi.Finding](agentOf(t, l, 0, 0), "/v1/findings/"+finding).Count, 3)
+			l.Finalize(0)
+			eventually(t, "the latest level", func() bool { return levelOf(agentOf(t, l, 2, 0)) == level(t) })
+		})
+	}
+}
+
+// Its own records say level 3, but its peers' do not.
+func TestANodeThatMissedTheFinalizeStartsBesideTheLastRelease(t *testing.T) {
+	t.Parallel()
+	l, finding := labBelowTheFloor(t, lab.Level3Release, lab.LastRelease)
+	l.Stop(2)
+	l.Finalize(0)
+	l.Binary = lab.Binary(t)
+	l.Start(2)
+	awaitWhole(l)
+	agentOf(t, l, 2, 0).call(http.StatusOK, http.MethodGet, "/v1/findings/"+finding, nil, nil)
+}
