@@ -37,6 +37,8 @@ type Node struct {
 	Warnings []string
 	// Full is set if it has no room for publishes, and is not Silent.
 	Full bool
+	// RefilledAt is that of its report.
+	RefilledAt uint64
 	// Level is the highest feature level that its release knew when it last reported, or 0.
 	Level int
 }
@@ -70,7 +72,7 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
 		}
-		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, int(report.Level)}
+		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, report.RefilledAt, int(report.Level)}
 		switch {
 		case !n.Seen || n.Age > silentAfter:
 			n.State, n.Why, n.Full = Silent, "", false

@@ -30,6 +30,8 @@ type Report struct {
 	Notice string
 	// Level is the highest feature level that its release knows.
 	Level uint64
+	// RefilledAt is the At of its manifest.Refill.
+	RefilledAt uint64
 }
 
 func (m *Health) fields(c *codec) {
@@ -60,6 +62,7 @@ func (m *Report) fields(c *codec) {
 	c.uint64(9, &m.Place)
 	c.flag(10, &m.Full)
 	c.text(11, &m.Notice)
+	number(c, 180, &m.RefilledAt)
 	number(c, 190, &m.Level)
 	// Field 230 is reserved.
 }
