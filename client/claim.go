@@ -51,17 +51,17 @@ type Request struct {
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
 	Key        string     `json:"key,omitempty" doc:"Observations and derivations, up to 256 bytes. If the agent's earlier claim with this key, run or report in the finding is retracted or voided, this one is withdrawn."`
-	Line       string     `json:"line,omitempty" doc:"Any kind but a relay, up to 256 bytes: which line of which file this is. An import gives it, to know what it has published before. It changes no count. It needs feature level 4."`
-	Method     string     `json:"method,omitempty" doc:"Observations and derivations: the tool or model behind it. Up to 128 bytes once trimmed, lower-cased and put in NFC. It changes no count. It needs feature level 3."`
+	Line       string     `json:"line,omitempty" doc:"Any kind but a relay, up to 256 bytes: which line of which file this is. An import gives it, to know what it has published before. It changes no count."`
+	Method     string     `json:"method,omitempty" doc:"Observations and derivations: the tool or model behind it. Up to 128 bytes once trimmed, lower-cased and put in NFC. It changes no count."`
 	Subject    string     `json:"subject,omitempty" doc:"Required in an observation or derivation without finding. Up to 1 KiB once trimmed and put in NFC."`
-	SameAs     string     `json:"same_as,omitempty" doc:"Observations only, in place of a verdict: another subject that is the same bug. The body may say why. Either order is the same finding. It needs feature level 3."`
+	SameAs     string     `json:"same_as,omitempty" doc:"Observations only, in place of a verdict: another subject that is the same bug. The body may say why. Either order is the same finding."`
 	Verdict    string     `json:"verdict,omitempty" doc:"Up to 256 bytes once trimmed, lower-cased and put in NFC."`
 	Body       string     `json:"body,omitempty" doc:"Up to 64 KiB, kept byte for byte. Required where there is no verdict or same_as. A relay has none."`
 	Evidence   []Evidence `json:"evidence,omitempty" maxItems:"64" doc:"Observations and derivations: up to 64 pieces, each with a uri, a sha256 or both."`
 	Confidence *float64   `json:"confidence,omitempty" minimum:"0" maximum:"1" doc:"From 0 to 1, kept to four places. A relay without one keeps its parent's."`
 	Drop       []string   `json:"drop,omitempty" doc:"Relays only: confidence, body, evidence or evidence:N, where N is a position in the source's list, from 0. Dropped bodies and evidence stay dropped in later relays."`
 	At         time.Time  `json:"at,omitzero" doc:"When the agent observed, relayed or derived it, to the microsecond. Default now. It must lie between 1970 and 10 minutes after the status's lab_time."`
-	BuiltAt    time.Time  `json:"built_at,omitzero" doc:"Observations only: the time of the code under test, no later than at. Code from before a resolve reopens nothing. It needs feature level 3."`
+	BuiltAt    time.Time  `json:"built_at,omitzero" doc:"Observations only: the time of the code under test, no later than at. Code from before a resolve reopens nothing."`
 	// DefaultAt is set to the present by the client if both times are zero, so that a retry gives the same id.
 	DefaultAt time.Time `json:"default_at,omitzero" doc:"Without at: what to take as now. Unlike with at, the claim then follows its origin's retractions, or all that it retracts."`
 }

@@ -164,7 +164,7 @@ type Holder struct {
 func (c *Client) PreviewRetain(ctx context.Context, r Retention) (Expiry, error) {
 	query := params{}.number("claims", r.Claims).text("keep_count", strconv.Itoa(r.KeepCount)).
 		text("at_least", r.AtLeast.String()).text("step", r.Step.String()).text("grace", r.Grace.String())
-	// A value that is left out is the present policy's, and a node of an earlier release takes none of a Bound's.
+	// A value that is left out is the present policy's.
 	status, err := c.Status(ctx)
 	if err != nil {
 		return Expiry{}, err

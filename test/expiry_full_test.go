@@ -13,12 +13,11 @@ import (
 
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
-	"tallowreach.example/echomem/test/lengthy"
 )
 
 // withOneFullDisk starts a lab of three that holds 100 old claims and 20 young ones, and leaves the first node no room.
-func withOneFullDisk(t *testing.T, binary string) (l *lab.Lab, free func()) {
-	l = lab.New(t, lab.Plan{Nodes: 3, Binary: binary})
+func withOneFullDisk(t *testing.T) (l *lab.Lab, free func()) {
+	l = lab.New(t, lab.Plan{Nodes: 3})
 	fill, free := l.SmallDisk(0, 48<<20)
 	l.Start(l.All()...)
 	l.AwaitReady(l.All()...)
@@ -31,12 +30,11 @@ func withOneFullDisk(t *testing.T, binary string) (l *lab.Lab, free func()) {
 	a.observeMany("young", 20)
 	awaitWhole(l)
 	fill()
-	if binary == lab.Binary(t) { // which may have been packing a file, and so gives some room back
-		eventually(t, "a disk that stays full", func() bool {
-			fill()
-			return get[object](agentOf(t, l, 0, 0), "/v1/status")["disk_full"] == true
-		})
-	}
+	// The node may have been packing a file, and so gives some room back.
+	eventually(t, "a disk that stays full", func() bool {
+		fill()
+		return get[object](agentOf(t, l, 0, 0), "/v1/status")["disk_full"] == true
+	})
 	return l, free
 }
 
@@ -73,7 +71,7 @@ func wantClaimsFor(t *testing.T, l *lab.Lab, d time.Duration, claims int) {
 func TestAFullDiskShortensNoGrace(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l, free := withOneFullDisk(t, lab.Binary(t))
+		l, free := withOneFullDisk(t)
 		retain(l, time.Hour, "--claims", "10")
 		wantClaimsFor(t, l, 3*time.Second, 120)
 		free()
@@ -86,7 +84,7 @@ func TestAFullDiskShortensNoGrace(t *testing.T) {
 func TestNowFreesAFullDiskForGood(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l, _ := withOneFullDisk(t, lab.Binary(t))
+		l, _ := withOneFullDisk(t)
 		awaitFull(agentOf(t, l, 1, 0), 1)
 		said := string(l.Administer(1, "retain", "--claims", "10", "--step", "1s", "--yes"))
 		if !strings.Contains(said, "full on "+l.Nodes[0].Name+",") || !strings.Contains(said, "--now") {
@@ -112,7 +110,7 @@ func TestNowFreesAFullDiskForGood(t *testing.T) {
 func TestAShorterGraceEndsAWaitThatBeganUnderALongOne(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l, _ := withOneFullDisk(t, lab.Binary(t))
+		l, _ := withOneFullDisk(t)
 		retain(l, time.Hour, "--claims", "10")
 		time.Sleep(2 * time.Second)
 		retain(l, 24*time.Hour)

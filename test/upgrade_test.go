@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
@@ -19,7 +18,6 @@ import (
 
 	"tallowreach.example/echomem/test/checker"
 	"tallowreach.example/echomem/test/history"
-	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 	"tallowreach.example/echomem/test/lengthy"
 	"tallowreach.example/echomem/test/workload"

@@ -16,7 +16,6 @@ import (
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
-	"tallowreach.example/echomem/test/lengthy"
 )
 
 // upInZones starts a lab whose nodes are dealt in turn to so many zones, and has it require them.

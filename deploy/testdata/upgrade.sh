@@ -49,7 +49,7 @@ before_upgrade_1() {
 # The lab runs the new program, and is not yet finalized.
 before_upgrade_2() {
 	becomes "$(echomem version | cut -d' ' -f3)" versions
-	everywhere 1 level
+	everywhere 4 level
 	# A lab whose disks are all distrusted would not be ready while any node is down.
 	grep 'older than it was' "$MACHINES"/rack[1-4]/journal && fail "the upgrade made a disk look old"
 	everywhere "$blocks_before" blocks
@@ -67,7 +67,7 @@ before_upgrade_2() {
 }
 
 after_upgrade() {
-	everywhere 4 level
+	everywhere 5 level
 	check_released
 
 	# The released clients work, in a finding that has each new field and kind.

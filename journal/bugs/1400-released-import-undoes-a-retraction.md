@@ -18,3 +18,5 @@ A rule of the count would hold across a split too, but the old import reads only
 **Still open** where the node lacks the retraction, as on an empty disk in a split: see its case in `test/open`. To that node the request is any observation with a run, which it must take while it catches up.
 We built a node that, while its disk may lack claims, refuses a `reported` observation with a run and no key. The case held. But an agent's new crash, sent so through the API in that split, got 503 too, and a node that catches up must take publishes. It was not kept.
 Left to try: the rule of the count above, at a new feature level. It was not built, since it would serve only the command of 0.3.0.
+
+What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).

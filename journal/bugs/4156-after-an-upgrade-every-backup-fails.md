@@ -18,4 +18,4 @@ We also weighed three other proofs, and built none. That the node has the snapsh
 A bookmark for the old program's runs would help only if one came after the node's upgrade.
 The way out is one run with `--assume-expired`, which the error and the notes on upgrading name.
 
-Its case is `test/open/4156-after-an-upgrade-every-backup-fails.py`.
+What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).

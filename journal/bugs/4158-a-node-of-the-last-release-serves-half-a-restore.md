@@ -20,3 +20,5 @@ So a node of the last release that is down for the restore, and returns without 
 
 **An attempt (4158b).** It is that release's own code which pages, so all that an upgraded node can do is keep the claims from it. We built nodes that drop each link to it once they know of a restore.
 In the case the lab had not agreed 60 s after the heal. No time ends word of a restore, so no node of such a lab could go back a release either. It was not kept.
+
+What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).

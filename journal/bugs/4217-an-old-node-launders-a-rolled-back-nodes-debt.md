@@ -29,4 +29,4 @@ If even that would take its majority, as when more nodes die after the reboot, i
 
 **An attempt (4217c).** We built nodes that hide that machine all the same. In the case the wrong answer ended, but the node of de97a1f then gave 503, with three nodes of five running. It was not kept.
 
-Its case is `test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py`.
+What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).

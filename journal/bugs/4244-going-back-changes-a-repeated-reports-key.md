@@ -13,4 +13,4 @@ the receiver pages twice.
 
 **Not fixed yet.** Left to try: write the state file so that the last release refuses it while a report is under way.
 
-Its case is `test/open/4244-going-back-changes-a-repeated-reports-key.py`.
+What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).

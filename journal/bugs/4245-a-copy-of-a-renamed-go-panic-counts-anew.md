@@ -25,3 +25,5 @@ It goes by run and not by fault, since one bug had a name for each path through 
 **An attempt at the rest (4245b), which failed.** We had the import publish each such report under both names, so that the old command's copy meets its original. The case held, with counts of 1.
 But every such crash was then two findings, each of which counts and must be resolved, also in a lab with no old command. It was not kept.
 Nor can the node mend it: the old command sends only the former subject, and a run that another finding has is no sign of a copy, since one job's `run` may be in many.
+
+What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
