@@ -30,28 +30,21 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A machine that resumes with its clocks unmoved gives 404 at full `connected` for a claim that was stored in its pause. | [309](../../test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py) |
 | Wrong answer | [K12](../bugs/K12-a-copy-of-an-expired-report-counts.md) | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
 | Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | [1200](../../test/open/1200-excerpts-of-one-process-count-twice.py) |
-| Wrong answer | [K13](../bugs/K13-a-lab-that-is-not-finalized-keeps-old-counts.md) | A lab that has not run `upgrade finalize` keeps the wrong counts of the release that made it. | [K13](../../test/open/K13-a-lab-that-is-not-finalized-keeps-old-counts.py) |
 | Wrong answer | [755](../bugs/755-vendored-build-splits-one-crash.md), [802](../bugs/802-system-library-symbols-join-bugs.md), [893](../bugs/893-inlined-crate-makes-the-program-a-library.md), [895](../bugs/895-static-and-shared-split-one-crash.md) | Different bugs join, or one bug splits, when the import guesses wrongly whose code a frame is. | [755](../../test/open/755-a-replaced-module-splits-one-crash.py) |
 | Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
 | Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | [166](../../test/open/166-a-cut-off-nodes-relay-brings-a-claim-back.py) |
 | Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
-| Wrong answer | [1400](../bugs/1400-released-import-undoes-a-retraction.md) | The import of 0.3.0 undoes a retraction that its node has not yet heard of, and otherwise prints that it published when it did not. | [1400](../../test/open/1400-an-old-import-undoes-a-retraction-that-its-node-lacks.py) |
 | Wrong answer | [234](../bugs/234-output-runs-into-ubsans-line.md), [389](../bugs/389-upgrade-splits-a-respelt-subject.md), [440](../bugs/440-reports-that-were-misnamed.md), [742](../bugs/742-own-impls-taken-for-the-library.md), [744](../bugs/744-an-inlined-closure-has-two-names.md) | One bug splits, or two join, through output that runs into a UBSan line, a subject of 0.2.0 such as `Cve-`, functions folded at `-O2`, Rust's newer mangling, or a closure or static callback in two builds (8 of 64 hard bugs split). | [234](../../test/open/234-a-word-runs-into-ubsans-line.py) |
 | Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
 | Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
-| Wrong answer | [4158b](../bugs/4158-a-node-of-the-last-release-serves-half-a-restore.md) | A node of de97a1f that is down during a restore, and returns as it was, can page resolved bugs. | [4158b](../../test/open/4158b-a-node-of-the-last-release-returns-after-a-restore.py) |
-| Wrong answer | [4245b](../bugs/4245-a-copy-of-a-renamed-go-panic-counts-anew.md) | A copy of a renamed Go panic counts anew if de97a1f imports it second, or the original has not reached the node. | [4245b](../../test/open/4245b-an-old-commands-copy-of-a-renamed-panic-counts.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
 | Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
-| Wrong answer | [4217c](../bugs/4217-an-old-node-launders-a-rolled-back-nodes-debt.md) | A node of de97a1f counts a rolled-back one in `connected`, if it needs that one for its majority. | [4217c](../../test/open/4217c-an-old-node-with-a-bare-majority-counts-a-rolled-back-one.py) |
-| Wrong answer | [4598b](../bugs/4598-one-old-blank-node-lets-an-old-image-end-the-wait.md) | In a mixed lab that has lost its other disks, a machine of de97a1f on an old image ends the wait for a restore. | [4598b](../../test/open/long/4598b-an-old-image-of-the-last-release-ends-the-wait.py) |
 | Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |
 | Wrong answer | [5991](../bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) | A total takes a claim that its key withdrew, and the unchanged file that it stopped then counts. | [5991](../../test/open/5991-a-total-takes-the-claim-that-stops-an-import.py) |
 | Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | [5560b](../../test/open/5560b-a-file-that-is-dated-ahead-does-not-wait-for-a-refill.py) |
 | Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
 | Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
-| Page | [4244](../bugs/4244-going-back-changes-a-repeated-reports-key.md) | A report that is under way when the pager goes back to de97a1f comes again under another ECHOMEM_REPORT, so the receiver pages twice. | [4244](../../test/open/4244-going-back-changes-a-repeated-reports-key.py) |
 | Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
 | Page | [409](../bugs/409-open-pager-pages-with-no-rise.md) | A pager pages an open bug a second time, after a resolve that closed nothing and one more sighting. | [409](../../test/open/409-a-resolve-that-closed-nothing-pages-again.py) |
 | Page | [4692](../bugs/4692-a-moved-joined-pager-pages-an-open-bug-again.md) | A joined pager that is moved pages a bug again though it never fell, if a long-resolved finding was linked to it and one more agent saw it. | [4692](../../test/open/4692-a-moved-joined-pager-pages-an-open-bug-again.py) |
@@ -64,13 +57,11 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
-| Hang or refusal | [4156](../bugs/4156-after-an-upgrade-every-backup-fails.md) | After a plain upgrade of a lab with a policy, every run into the existing folder fails, and no forget frees anything. | [4156](../../test/open/4156-after-an-upgrade-every-backup-fails.py) |
 | Hang or refusal | [4218](../bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md) | With one node of two dead, new machines take no claims and are no second copy, so a lab with three running hosts gives no 201. | [4218](../../test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py) |
 | Hang or refusal | [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md) | When most nodes restart within a minute, no node is ready for 10 to 40 s (19,451 reads refused on 1,000 nodes). The cause is only guessed. | [2060](../../test/open/long/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.py) |
 | Hang or refusal | [513](../bugs/513-moving-a-node-with-one-dead.md) | With one node of three dead, rebooting a second stops all reads until an operator retires the dead one. | [513](../../test/open/513-a-reboot-with-one-of-three-dead-stops-reads.py) |
 | Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | [1020](../../test/open/1020-a-crash-and-a-new-address-leave-a-node-uncovered.py) |
 | Hang or refusal | [005](../bugs/005-a-node-that-stayed-behind.md) | A restarted node whose marking takes longer than the step and the grace is never ready. Two of its sightings had no known cause. | [005](../../test/open/long/005-starved-node-stays-a-cut-behind.py) |
-| Hang or refusal | [K27](../bugs/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.md) | While a full node of 0.3.0 has forced a drop, upgraded nodes do not follow it, and the smaller group refuses reads until an operator acts. | [K27](../../test/open/K27-a-full-node-of-0-3-0-stops-an-upgraded-nodes-reads.py) |
 | Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | [1303](../../test/open/long/1303-a-node-that-falls-far-behind-fills-its-disk.py) |
 | Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | [1771](../../test/open/long/1771-a-cut-stalls-on-busy-cores.py) |
 | Hang or refusal | [K30](../bugs/K30-a-batch-has-no-time-limit.md) | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
@@ -82,11 +73,9 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [K35](../bugs/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.md) | "Reads go on on both sides of an even split" fails in a heal whose new claims cite over 4,096 of the backlog, beside nodes of 0.3.0, and on a machine that reboots in the split. | [K35](../../test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py) |
 | Hang or refusal | [K36](../bugs/K36-replacing-a-crowded-fleet-refuses-reads.md) | Four of five runs that replaced 200 ephemeral machines failed, one by a leak that is fixed, and the rest probably for want of CPU. In one, healthy nodes refused 55 reads. The run that passed sent 2,816 claims. | [K36](../../test/open/long/K36-replacing-a-crowded-fleet-refuses-reads.py) |
 | Hang or refusal | [510](../bugs/510-relays-released-slowly.md) | 800,000 relays of one root can take over 60 s to be released on a sixth of a core. | [510](../../test/open/long/510-relays-of-one-root-are-released-slowly.py) |
-| Hang or refusal | [4616](../bugs/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.md) | In a lab of two whose other node runs 0.3.0, every fresh read gets 503 at 2 of 2. | [4616](../../test/open/4616-fresh-reads-fail-beside-one-peer-of-0-3-0.py) |
 | Hang or refusal | [K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md) | A retry from before its node's refill gets 410, if the claim went with the disk and its agent has since said the opposite. | [K47b](../../test/open/K47b-a-retry-from-before-a-refill-is-refused.py) |
 | Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
-| Hang or refusal | [5533](../bugs/5533-going-back-and-forward-makes-backups-fail.md) | Going back to de97a1f for a moment, and upgrading again, makes every later backup fail under a policy, with nothing lost. | [5533](../../test/open/5533-going-back-and-forward-makes-backups-fail.py) |
 | Hang or refusal | [6182](../bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md) | A follower that is killed in the middle of a batch stops with 410, if a claim that it printed then expires before it is back. | [6182](../../test/open/6182-a-killed-follower-stops-for-a-claim-that-it-printed.py) |
 | Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
 | Hang or refusal | [6024](../bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md) | Exports fail after a restore through an old node, if the upgraded one was down for it | [6024](../../test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py) |
