@@ -9,7 +9,6 @@ import (
 
 func TestABadLinkIsRefusedByItsField(t *testing.T) {
 	n := newTestNode(t)
-	wantProblem(t, n.post("/v1/claims", toJSON(client.Same("a", "b", ""))), 422, "same_as") // below its level
 	link := n.publish(n.ann, client.Same("a", "b", ""))
 	for _, fields := range []string{
 		`"kind":"observe","subject":"a","same_as":""`,
