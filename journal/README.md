@@ -165,6 +165,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Pending claims in a backup](design/pending-claims-in-a-backup.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
+- [Feature level 4 is the floor](design/the-floor.md)
 - [Halving the operator's pages](design/the-operators-pages.md)
 - [Upgrading a lab that has dropped claims](design/upgrading-a-collected-lab.md) (superseded)
 - [Which claims wait for a backup](design/waiting-for-a-backup.md) (superseded)
