@@ -13,10 +13,10 @@ import (
 )
 
 func TestTheNodeThatIsAskedHoldsTheLabBackIfItRunsAnOlderReleaseThanItAnnounced(t *testing.T) {
-	for known, behind := range map[int][]string{0: {"asked"}, release.Level: {}} {
+	for known, behind := range map[int][]string{release.Floor: {"asked"}, release.Level: {}} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/v1/status" {
-				_, _ = fmt.Fprintf(w, `{"node": "asked", "feature_level": 3, "known_level": %d}`, known)
+				_, _ = fmt.Fprintf(w, `{"node": "asked", "feature_level": 4, "known_level": %d}`, known)
 			} else {
 				_, _ = fmt.Fprintf(w, `{"nodes": [{"name": "asked", "feature_level": %d}, {"name": "other", "feature_level": %[1]d}]}`, release.Level)
 			}

@@ -20,7 +20,7 @@ func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, 
 	if err != nil {
 		return status, err
 	}
-	k.agent, k.level, k.farHorizon = status.Agent, status.FeatureLevel, status.FarHorizon
+	k.agent, k.farHorizon = status.Agent, status.FarHorizon
 	for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
 		if horizon != nil && horizon.After(k.expired) {
 			k.expired = *horizon
