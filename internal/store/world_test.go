@@ -282,7 +282,7 @@ func (w *world) inVersion6(c claim.Claim, names ...string) claim.Claim {
 		c.Method = pick(rng, "asan", "asan", "codeql", "model-x")
 	}
 	c.ByOwnTime = c.Kind == claim.Retract && rng.IntN(3) > 0
-	c.Copy = c.Kind == claim.Observe && w.levelAt == 0 && len(w.claims)%7 == 6
+	c.Copy = c.Kind == claim.Observe && !w.former && len(w.claims)%7 == 6
 	return c
 }
 
