@@ -37,7 +37,7 @@ func TestImportGoesOnPastABadFileAndNamesEachClaim(t *testing.T) {
 	}
 	var out, notes bytes.Buffer
 	s := &session{ctx: t.Context(), node: client.New(node.URL, "token"), out: &out, notes: &notes, json: true}
-	err := publishFiles(s, []string{"a.log", "b.log", "missing.log", "c.sarif"}, importer.Options{Project: "p"})
+	err := publishFiles(s, []string{"a.log", "b.log", "missing.log", "c.sarif"}, importer.Options{Author: importer.Mine, Project: "p"}, true)
 	var got struct {
 		importer.Summary
 		Claims []importer.Receipt

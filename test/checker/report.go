@@ -93,6 +93,8 @@ func (r *Report) tally(e *history.Event) {
 		switch {
 		case shown.WithdrawnBy != "":
 			r.Calls["withdrawn by "+shown.WithdrawnBy]++
+		case shown.Copy:
+			r.Calls["copy shown"]++
 		case shown.Stands != nil && shown.Kind == httpapi.Derive:
 			r.Calls["derivation stands "+strconv.FormatBool(*shown.Stands)]++
 		}

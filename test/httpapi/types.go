@@ -61,6 +61,7 @@ type Request struct {
 	DefaultAt  string     `json:"default_at,omitempty"`
 	SameAs     string     `json:"same_as,omitempty"`
 	BuiltAt    string     `json:"built_at,omitempty"`
+	Copy       bool       `json:"copy,omitempty"`
 }
 
 // Claim is a claim as a node shows it. Count is nil where the node gave none.
@@ -88,6 +89,7 @@ type Claim struct {
 	About       []string   `json:"about,omitempty"`
 	SameAs      string     `json:"same_as,omitempty"`
 	BuiltAt     string     `json:"built_at,omitempty"`
+	Copy        bool       `json:"copy,omitempty"`
 	Stands      *bool      `json:"stands,omitempty"`
 	Why         string     `json:"why,omitempty"`
 	Retracted   bool       `json:"retracted,omitempty"`

@@ -28,10 +28,8 @@ type Report struct {
 	Full bool
 	// Notice is what its API has for the others'.
 	Notice string
-	// Level is the highest feature level that its release knows. One from before level 4 neither gives it nor passes it on.
+	// Level is the highest feature level that its release knows.
 	Level uint64
-	// GoneBack has the keys, rising, of the peers that have greeted it with a lower level than the roster gives them.
-	GoneBack []uint64
 	// RefilledAt is the At of its manifest.Refill.
 	RefilledAt uint64
 }
@@ -66,5 +64,5 @@ func (m *Report) fields(c *codec) {
 	c.text(11, &m.Notice)
 	number(c, 180, &m.RefilledAt)
 	number(c, 190, &m.Level)
-	c.keys(230, &m.GoneBack)
+	// Field 230 is reserved.
 }
