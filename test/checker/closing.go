@@ -67,8 +67,8 @@ func (r closer) mayClose(f *finding, root *claim, late span) bool {
 	return slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
 }
 
-// mustClose reports whether it has to, as a root of c.
-func (r closer) mustClose(f *finding, c, root *claim, late span) bool {
+// mustClose reports whether it has to, as a root of c. One with a run has several times.
+func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) bool {
 	before := late.most <= int(r.at)
 	switch {
 	case r.mayGoByDate && !before:
@@ -77,12 +77,29 @@ func (r closer) mustClose(f *finding, c, root *claim, late span) bool {
 		return true
 	case root.request.Run == "" && root.request.BuiltAt != "":
 		return before && !r.movable
-	case !r.signing.mustHold(c) || c.finding != r.finding && !slices.Contains(r.reached, c.finding):
-		return false
+	case !r.mustHaveSeen(c):
+		return len(times) > 0 && !slices.ContainsFunc(times, func(time span) bool { return !r.mustCloseTime(f, time) })
 	case r.movable:
 		return !mayGoByBuild(f, root)
 	}
 	return before && c.clock <= r.at
+}
+
+func (r closer) mustHaveSeen(c *claim) bool {
+	return r.signing.mustHold(c) && (c.finding == r.finding || slices.Contains(r.reached, c.finding))
+}
+
+// mustCloseTime reports whether a run's time is surely that of older code, or the date of an observation that the resolve lists.
+func (r closer) mustCloseTime(f *finding, time span) bool {
+	return time.least == time.most && slices.ContainsFunc(f.claims, func(c *claim) bool {
+		switch {
+		case c.request.Run == "" || int(c.tested()) != time.most:
+			return false
+		case c.request.BuiltAt != "":
+			return !r.movable && c.tested() <= r.at
+		}
+		return r.mustHaveSeen(c) && (r.movable || c.clock <= r.at)
+	})
 }
 
 // mayNeedItsFix reports whether c is a resolve with no `at`, of a finding or a group that may have a built_at.
