@@ -42,11 +42,7 @@ func (v view) epochOf(f *finding) (e epoch, settled bool) {
 	for _, c := range f.claims {
 		note(c)
 		young = young || c.sent <= v.End && !v.mayHaveExpired(c) && v.mustHold(c) && (!v.totalled || c.expires > v.End)
-		grounds := c.roots
-		if v.possibleRules() != formerRules {
-			grounds = c.dependsOn()
-		}
-		for _, ground := range grounds {
+		for _, ground := range c.dependsOn() {
 			for _, bearing := range append(ground.withdrawers(), ground) {
 				note(bearing)
 			}

@@ -106,3 +106,5 @@ func (k *checker) joinedAtTheEnd(v view, f *finding) span {
 	}
 	return joined(view.countOf)(v, f)
 }
+
+func (s span) or(other span) span { return span{min(s.least, other.least), max(s.most, other.most)} }

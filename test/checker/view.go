@@ -14,8 +14,6 @@ type view struct {
 	covered history.Time
 	// alsoHeld, if set, picks claims that the node is taken to hold, whatever else is known.
 	alsoHeld func(*claim) bool
-	// assumed, if set, is the rules by which the node is taken to count.
-	assumed rules
 }
 
 // final is the view of any node once the audit is over.

@@ -28,9 +28,6 @@ const (
 // Version6 is the feature level from which a claim can have a report and a key, and a retraction goes by its own time.
 const Version6 = 3
 
-// CountingLevel is the feature level from which a root is judged in its own finding.
-const CountingLevel = 4
-
 // Values of a node's state.
 const (
 	Ready      = "ready"
