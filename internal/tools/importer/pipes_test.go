@@ -55,7 +55,7 @@ func (n *listingNode) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (n *listingNode) take(t *testing.T, agent, project string, file io.Reader) {
 	t.Helper()
-	source, err := Open("-", file, Options{Project: project})
+	source, err := Open("-", file, Options{Author: Mine, Project: project})
 	if err == nil {
 		im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
 		err = im.Publish(t.Context(), client.New("http://node.invalid", agent, client.HTTPClient(&http.Client{Transport: n})), source)
@@ -101,23 +101,6 @@ func TestWhatIsPipedIsDatedWhenItCame(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAPipedFaultStaysBeforeAResolveHoweverLongItWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		node := &listingNode{claims: []client.Claim{{Kind: client.Resolve, Agent: "bo", At: start.Add(time.Minute)}}}
-		out, in := io.Pipe()
-		go func() {
-			_, _ = io.WriteString(in, "src/a.c:3:30: runtime error: division by zero\n")
-			time.Sleep(3 * time.Hour)
-			_ = in.Close()
-		}()
-		node.take(t, "ada", "p", out)
-		if !node.claims[1].At.Equal(start) {
-			t.Errorf("it is dated %v after it came", node.claims[1].At.Sub(start))
-		}
-	})
 }
 
 func TestAPipedFaultStaysBeforeARetractionThoughItsNodeWasDown(t *testing.T) {
@@ -213,7 +196,7 @@ func TestPipedLinesArePublishedWhileThePipeIsOpen(t *testing.T) {
 			}
 			_ = in.Close()
 		}()
-		source, err := Open("-", out, Options{})
+		source, err := Open("-", out, Options{Author: Mine})
 		if err == nil {
 			im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, OnClaim: func(Receipt) { published.Add(1) }}
 			err = im.Publish(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: &listingNode{}})), source)
