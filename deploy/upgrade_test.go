@@ -87,7 +87,7 @@ func downgrade(t *testing.T, old string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, old, "serve", "--dir", lab.NodeDir(lab.Nodes[0])).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "has format version 2; this program reads version 1") {
+	if err == nil || !strings.Contains(string(out), "has format version 5; this program reads version 1") {
 		t.Errorf("%v\n%s", err, out)
 	}
 }

@@ -67,20 +67,21 @@ func TestAKilledNodeThatIsUpgradedAtANewAddressIsCovered(t *testing.T) {
 	})
 }
 
-// A new path stands for a new container's host name. The folder then says no more than that of a copy which has run.
+// A new path stands for a new container's host name. A folder from before the manifest then says no more than that of a copy which has run.
 func TestAKilledNodeThatIsUpgradedInANewPlaceNeedsTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.ReleasedBinary(t)})
+		l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.BinaryOf(t, lab.Level2Release)})
 		awaitWhole(l)
 		l.Kill(0)
+		l.Stop(1, 2)
 		l.Silence(0)
 		readdress(t, l, 0, "127.2.0.1:7401")
 		was := l.NodeDir(0)
 		l.Nodes[0].Dir += "-elsewhere"
 		must(t, os.Rename(was, l.NodeDir(0)))
 		l.Binary = lab.Binary(t)
-		l.Start(0)
+		l.Start(l.All()...)
 		wantWarning(t, l, 0, "duplicate", "--moved")
 		l.Await("covering the others", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Connected == 2 }, l.All()...)
 		l.Stop(0)

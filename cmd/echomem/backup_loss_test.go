@@ -178,24 +178,6 @@ func TestNoDropCutsAcrossASnapshot(t *testing.T) {
 	}
 }
 
-func TestANodeWithNoBookmarksProvesExpiryUntilItRestarts(t *testing.T) {
-	b := newBackedUp(t)
-	b.outdated.Store(true)
-	b.observe(10, year(2020))
-	b.add()
-	b.observe(10, year(2021))
-	b.atFirst("/v1/backup/frames", func() { b.expireAllBut(1) })
-	if added := b.add(); added.Lost || added.Claims != 1 {
-		t.Errorf("after a drop it added %+v", added)
-	}
-	b.loseAllUnawares()
-	b.observe(5, year(2022))
-	b.expireAllBut(1)
-	if added := b.add(); !added.Lost || added.Lacking != 1 {
-		t.Errorf("after a loss it added %+v", added)
-	}
-}
-
 func TestNoDropCutsAcrossASnapshotThatLacksClaims(t *testing.T) {
 	b := newBackedUp(t)
 	b.loseOldClaims()

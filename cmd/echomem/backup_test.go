@@ -38,8 +38,6 @@ type backedUp struct {
 	published      int
 	// before, if set, is told the path of each request that the proxy is about to pass on.
 	before atomic.Pointer[func(path string)]
-	// outdated has the proxy refuse a bookmark, as the node of an earlier release does.
-	outdated atomic.Bool
 }
 
 type countingWriter struct {
@@ -67,10 +65,6 @@ func backedUpUnder(t *testing.T, authority *identity.Authority) *backedUp {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if limit := b.limit.Load(); limit > 0 && r.ContentLength > limit {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
-			return
-		}
-		if b.outdated.Load() && r.URL.Path == "/v1/backup/bookmarks" {
-			http.NotFound(w, r)
 			return
 		}
 		if before := b.before.Load(); before != nil {

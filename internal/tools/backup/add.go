@@ -170,9 +170,7 @@ func (r *run) pass(ctx context.Context, s *snapshot) error {
 	if err := r.folder.announce(ctx, r.node, s.Lab, r.asOf, false); err != nil {
 		return err
 	}
-	if r.proven, err = r.proves(ctx, s, start.Bookmarks); err != nil {
-		return err
-	}
+	r.proven = s.provenBy(start.Bookmarks)
 	r.beginAfresh(s)
 	r.lacksYoung.Store(false)
 	expected := r.fetched + int64(status.Claims) - int64(s.Root.Claims)

@@ -17,18 +17,6 @@ func (s *snapshot) provenBy(held []client.Bookmark) bool {
 	return restored || len(s.Bookmarks) > 0 && len(notAmong(held, s.Bookmarks)) == 0
 }
 
-// proves is provenBy, or else reports whether the node still has open the store that held them all. One that loses a claim is opened again.
-func (r *run) proves(ctx context.Context, s *snapshot, held []client.Bookmark) (bool, error) {
-	if proven := s.provenBy(held); proven || s.AsOf == "" {
-		return proven, nil
-	}
-	_, err := r.node.Slices(ctx, "", s.AsOf)
-	if client.TypeOf(err) == client.ProblemHistoryGone {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 func notAmong(held, wanted []client.Bookmark) []client.Bookmark {
 	return slices.DeleteFunc(slices.Clone(wanted), func(w client.Bookmark) bool {
 		return slices.ContainsFunc(held, func(b client.Bookmark) bool { return b.Series == w.Series && b.At >= w.At })
@@ -52,7 +40,7 @@ func leaveBookmark(ctx context.Context, node *client.Client, began client.Challe
 func (r *run) bookmark(ctx context.Context, s *snapshot, held []client.Bookmark) error {
 	placed, err := r.node.PlaceBookmark(ctx, r.asOf)
 	unproven := notAmong(held, s.Bookmarks)
-	s.Bookmarks, s.AsOf, s.series = nil, "", ""
+	s.Bookmarks, s.series = nil, ""
 	switch {
 	case err != nil:
 		return err
