@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"tallowreach.example/echomem/client"
@@ -11,16 +13,22 @@ func init() { commands = append(commands, newResolveCommand) }
 
 func newResolveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "resolve FINDING|CLAIM",
+		Use:   "resolve FINDING|CLAIM|--subject SUBJECT",
 		Short: "Say that a finding is dealt with",
 		Long: "Say that a finding is dealt with, as when its bug is fixed. A claim stands for its finding.\n\n" +
 			"Its count stays. Its open count falls to 0, and rises again with each agent that sees it\n" +
 			"afterwards: `findings --open` and `watch --open` go by that. To undo, retract the resolve.",
-		Example: "  echomem resolve $finding --body 'fixed in 9f2c1e'",
-		Args:    arguments(1, 1),
+		Example: "  echomem resolve $finding --body 'fixed in 9f2c1e'\n  echomem resolve --subject \"$subject\"",
+		Args:    arguments(0, 1),
 	}
 	flags := newPublishFlags(cmd, client.Resolve)
+	subject := cmd.Flags().String("subject", "", "in place of a finding, resolve every verdict on this subject, and on those that are joined with it")
 	return withSession(cmd, func(s *session, args []string) error {
+		if (*subject == "") == (len(args) == 0) {
+			return fmt.Errorf("give either a finding, a claim or --subject; usage: %s", cmd.UseLine())
+		} else if *subject != "" {
+			return resolveSubject(s, flags, *subject)
+		}
 		id, sort, err := s.anyID(args[0])
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ refused_with() {
 	[[ $message == *"($1 "* ]] || fail "$3 on $2 got: $message"
 }
 
-count() { as "$1" "$2" findings overflow --json | jq '.findings[0].count'; }
+count() { as "$1" "$2" findings overflow --verdict exploitable --json | jq '.findings[0].count'; }
 roster() { as "$1" "$2" roster --json | jq -r '[.nodes[].name] | sort | join(" ")'; }
 alone() { echomem findings --prefix alone --limit 5000 --json | jq '.findings | length'; }
 leaked() { as "$1" "$2" explain staging-db --json | jq -r '.. | strings | select(contains("hunter2"))'; }
@@ -89,25 +89,29 @@ after_withhold_text() { becomes "" leaked rack4 fuzz-4; }
 
 # The webhook refuses its first post, redirects its second, and logs the others. The pager is killed, and moves to another node.
 after_send_escalations_to_a_webhook() {
-	local pager=$! second sent="overflow 3, double-free 2, double-free fell, double-free 2"
-	becomes "overflow 3" posted
-	as rack1 triage-1 observe double-free exploitable
-	second=$(as rack3 fuzz-3 observe double-free exploitable --json | jq -r .id)
-	as rack1 triage-1 observe noise benign
-	as rack3 fuzz-3 observe noise benign
-	becomes "overflow 3, double-free 2" posted
-	# A resolve is a fall. When the bug comes back it is posted once, at its second witness.
-	as rack1 triage-1 resolve "$second"
-	becomes "overflow 3, double-free 2, double-free fell" posted
-	[[ $(jq -rs 'last.resolved_by' "$POSTS") == triage-1 ]] || fail "the fall does not say who resolved it"
+	local pager=$! second sent="overflow 2, double-free 2, double-free fell, double-free 2"
+	as rack1 triage-1 observe overflow reported
+	as rack3 fuzz-3 observe overflow reported
+	becomes "overflow 2" posted
+	as rack1 triage-1 observe noise reported
+	as rack3 fuzz-3 observe noise reported
+	as rack1 triage-1 observe double-free reported
+	as rack3 fuzz-3 observe double-free reported
 	as rack1 triage-1 observe double-free exploitable
 	as rack3 fuzz-3 observe double-free exploitable
-	second=$(as rack3 fuzz-3 observe double-free exploitable --json | jq -r .id)
+	becomes "overflow 2, double-free 2" posted
+	# A resolve is a fall. When the crash comes back it is posted once, at its second witness.
+	as rack1 triage-1 resolve --subject double-free
+	becomes "overflow 2, double-free 2, double-free fell" posted
+	[[ $(jq -rs 'last.resolved_by' "$POSTS") == triage-1 ]] || fail "the fall does not say who resolved it"
+	as rack1 triage-1 observe double-free reported
+	as rack3 fuzz-3 observe double-free reported
+	second=$(as rack3 fuzz-3 observe double-free reported --json | jq -r .id)
 	becomes "$sent" posted
 	becomes false report_under_way # which the next pager would rightly post again
 	kill -KILL "$pager"
 	as rack3 fuzz-3 retract "$second"
-	as rack4 fuzz-4 watch --min-count 2 --verdict exploitable --open --state pager.state --limit 1 --exec "curl -fsS --json @- $WEBHOOK"
+	as rack4 fuzz-4 watch --verdict reported --min-count 2 --if exploitable:2 --joined --open --state pager.state --limit 1 --exec "curl -fsS --json @- $WEBHOOK"
 	becomes "$sent, double-free fell" posted
 }
 

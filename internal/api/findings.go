@@ -42,8 +42,9 @@ type evidenceParams struct {
 
 func (s *server) routeFindings() {
 	read(s, "list-findings", "/v1/findings", "List or search findings", s.listFindingsInTurn)
-	read(s, "list-standing", "/v1/standing", "List the findings that stood at a threshold on this node at a past time", inTurn(s, s.listStanding))
 	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", lookupOnDisk(s, s.getFinding))
+	read(s, "get-standing", "/v1/findings/{id}/standing", "Say how a finding stands at a threshold", s.getStandingDurably)
+	read(s, "get-group", "/v1/group", "List the subjects that are joined with one", inTurn(s, s.getGroup))
 	read(s, "list-evidence", "/v1/findings/{id}/evidence", "List the evidence that a finding's claims gave", inTurn(s, s.listEvidence))
 }
 

@@ -1,12 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,17 +19,19 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/tools/notify"
 )
 
 // pagedNode is a real store and API with a real pager, on a simulated clock.
 type pagedNode struct {
-	replays atomic.Int32
 	*pipedNode
 	serving   atomic.Pointer[server]
 	agents    []*client.Client
 	threshold client.Threshold
+	condition client.Condition
 	state     string
 	stop      func()
 
@@ -36,6 +39,7 @@ type pagedNode struct {
 	barred     bool // the pager cannot connect
 	dialled    []net.Conn
 	reports    []string
+	heard      []notify.Report
 	reportKeys []string
 }
 
@@ -115,11 +119,13 @@ func (n *pagedNode) run(watch func(context.Context, notify.Pager) error) {
 		defer n.mu.Unlock()
 		n.reports, n.reportKeys = append(n.reports, report), append(n.reportKeys, key)
 	}
-	p := notify.Pager{Node: n.clientOf("ann", n.dialAsPager), Threshold: n.threshold, Waiting: func(error) {}}
+	p := notify.Pager{Node: n.clientOf("ann", n.dialAsPager), Threshold: n.threshold, If: n.condition, Waiting: func(error) {}}
 	p.Skipping = func() { note("skipping", "") }
-	p.Replaying = func() { n.replays.Add(1) }
 	p.Deliver = func(r notify.Report) error {
 		note(map[bool]string{false: "+", true: "-"}[r.Fell]+r.Subject, r.Key)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.heard = append(n.heard, r)
 		return nil
 	}
 	ctx, cancel := context.WithCancel(n.t.Context())
@@ -205,155 +211,59 @@ var (
 	joinedOpen = client.Threshold{MinCount: 2, Open: true, Joined: true}
 )
 
-func TestAPagerThatWasAwayDuringADropMissesNothing(t *testing.T) {
-	for name, before := range map[string]struct{ stopping, dropping func(*pagedNode) }{
-		"its place is kept":    {func(*pagedNode) {}, func(*pagedNode) {}},
-		"its place expires":    {func(n *pagedNode) { n.see("last seen", 0) }, func(*pagedNode) {}},
-		"a revocation's place": {func(n *pagedNode) { n.see("last seen", 0) }, func(n *pagedNode) { must(n.server.Registry.Add(n.lab.RevokeAgent("eve"))) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withPagedNode(t, stillOpen, func(n *pagedNode) {
-				n.startPager()
-				n.see("first", 0, 1)
-				before.stopping(n)
-				n.want("+first")
-				n.stop()
-				n.see("noise", 0)
-				before.dropping(n)
-				for i := range 10 { // so that most of the index is dead
-					n.see(fmt.Sprint("noise ", i), 0)
-				}
-				n.expire()
-				n.confirmAndResolve("bug")
-				n.startPager()
-				n.want("+bug -bug")
-			})
-		})
+// losePlace refills the node on a new disk, after a drop.
+func (n *pagedNode) losePlace() {
+	n.expire()
+	var held bytes.Buffer
+	equal(n.t, "the export", n.agents[0].Export(n.t.Context(), &held), nil)
+	n.restart(func() { n.disk = disktest.New() })
+	must(n.agents[0].ImportPiece(n.t.Context(), held.Bytes()))
+}
+
+// cover has the node in touch with a part of the lab.
+func (n *pagedNode) cover(connected, roster int) {
+	n.mesh.status.Store(&mesh.Status{Ready: true, Connected: connected, Roster: roster})
+}
+
+// restoring holds the node's reads while some claims come, as a restore does.
+func (n *pagedNode) restoring(brings func()) {
+	held, from := mesh.Status{Ready: true, Held: true, Connected: 1, Roster: 1}, n.store.Head()
+	n.mesh.status.Store(&held)
+	brings()
+	ended := held
+	ended.Held, ended.Restored = false, []manifest.Hold{{From: from, To: n.store.Head(), Ended: true, Settled: true}}
+	n.mesh.status.Store(&ended)
+}
+
+// away stops the pager while something happens.
+func (n *pagedNode) away(meanwhile func()) {
+	n.stop()
+	meanwhile()
+	n.startPager()
+}
+
+// moved is away, but starts it with no place, as on another node.
+func (n *pagedNode) moved(meanwhile func()) {
+	n.away(func() {
+		meanwhile()
+		state := regexp.MustCompile(`"event_id":"[^"]*"`).ReplaceAll(must(os.ReadFile(n.state)), []byte(`"event_id":""`))
+		equal(n.t, "the write", os.WriteFile(n.state, state, 0o600), nil)
+	})
+}
+
+func (n *pagedNode) seeInBuild(subject string, age time.Duration, agents ...int) (last client.Claim) {
+	r := observe(subject, "exploitable")
+	r.BuiltAt = time.Now().Add(-age)
+	for _, agent := range agents {
+		last = n.say(agent, r)
 	}
+	return last
 }
 
-func TestAWatchWithNoFileOutlastsADropThatItMissed(t *testing.T) {
-	for fromNow, first := range map[bool]string{false: "+fixed +old -fixed", true: "-fixed"} {
-		withPagedNode(t, client.Threshold{MinCount: 2, Open: true, FromNow: fromNow}, func(n *pagedNode) {
-			n.see("old", 0, 1)
-			fixed := n.see("fixed", 0, 1)
-			n.startPlainWatch()
-			n.say(0, resolve(fixed.ID))
-			n.want(first)
-			n.unseen(func() {
-				n.see("noise", 0)
-				n.expire()
-				n.confirmAndResolve("bug")
-			})
-			n.want("+bug -bug")
-			equal(n.t, "warnings", n.replays.Load(), 1)
-		})
-	}
-}
-
-func TestAWatchThatLosesItsPlaceSaysSo(t *testing.T) {
-	withPagedNode(t, confirmed, func(n *pagedNode) {
-		n.startPlainWatch()
-		n.see("noise", 0)
-		n.want("")
-		n.unseen(func() {
-			n.restart(func() { n.disk = disktest.New() })
-			n.see("bug", 0, 1)
-		})
-		n.want("skipping +bug")
-	})
-}
-
-func TestThinningMakesUpNoFallAndHidesNoRegression(t *testing.T) {
-	for name, c := range map[string]struct {
-		meanwhile func(*pagedNode) (far time.Time)
-		want      string
-	}{
-		"more witnesses": {func(n *pagedNode) time.Time { return n.see("bug", 2, 3, 4).At }, ""},
-		"a retraction": {func(n *pagedNode) time.Time {
-			n.say(3, retract(n.see("bug", 2, 3).ID))
-			return n.see("bug", 4, 4).At
-		}, ""},
-		"a regression": {func(n *pagedNode) time.Time {
-			fix := n.say(0, resolve(n.see("bug", 2, 3).ID))
-			n.say(0, resolve(n.see("bug", 2, 3).ID))
-			return fix.At
-		}, "-bug +bug -bug"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			withPagedNode(t, stillOpen, func(n *pagedNode) {
-				n.startPager()
-				first := n.see("bug", 0, 1)
-				n.want("+bug")
-				n.stop()
-				n.thin(c.meanwhile(n))
-				equal(t, "the first witness", n.call("GET /v1/claims/"+first.ID, "").status, http.StatusGone)
-				n.startPager()
-				n.want(c.want)
-			})
-		})
-	}
-}
-
-func TestARebuiltIndexMakesUpNoFallOfAThinnedFinding(t *testing.T) {
-	withPagedNode(t, confirmed, func(n *pagedNode) {
-		n.startPager()
-		first := n.see("bug", 0, 1)
-		far := n.see("bug", 2, 3, 4).At
-		n.want("+bug")
-		n.unseen(func() {
-			n.thin(far)
-			equal(t, "the first witness", n.call("GET /v1/claims/"+first.ID, "").status, http.StatusGone)
-			n.restart(n.removeIndex)
-			n.see("last", 0, 1)
-		})
-		n.want("+last")
-	})
-}
-
-func TestAFindingThatExpiresAndIsFoundAgainUnseenPagesAgain(t *testing.T) {
-	withPagedNode(t, confirmed, func(n *pagedNode) {
-		n.startPager()
-		n.see("bug", 0, 1)
-		n.want("+bug")
-		n.unseen(func() {
-			n.see("noise", 0)
-			n.thin(time.Now())
-			n.see("bug", 2, 3)
-		})
-		n.want("-bug +bug")
-	})
-}
-
-func TestABugThatIsJoinedWithAnOlderOneIsPagedForEachRegressionAlone(t *testing.T) {
-	withPagedNode(t, joinedOpen, func(n *pagedNode) {
-		n.say(0, resolve(n.see("old", 2).ID))
-		n.startPager()
-		bug := n.see("bug", 0, 1)
-		n.want("+bug")
-		n.join("bug", "old")
-		n.want("")
-		n.stop()
-		n.say(0, resolve(bug.ID))
-		n.confirmAndResolve("bug")
-		n.startPager()
-		n.want("-bug +old -old")
-	})
-}
-
-func TestAnOldResolveThatJoinsUnseenIsNoRegression(t *testing.T) {
-	withPagedNode(t, joinedOpen, func(n *pagedNode) {
-		n.say(0, resolve(n.see("old", 2, 3).ID))
-		n.startPager()
-		n.see("bug", 0, 1)
-		n.want("+bug")
-		n.unseen(func() {
-			n.see("noise", 0)
-			n.join("bug", "old")
-			n.losePlace()
-		})
-		n.want("skipping")
-	})
+func (n *pagedNode) resolveByFix(id string, age time.Duration) {
+	r := resolve(id)
+	r.At = time.Now().Add(-age)
+	n.say(0, r)
 }
 
 func TestAPagerFromACopyOfItsStateUsesAKeyAgainOnlyForTheSameNews(t *testing.T) {

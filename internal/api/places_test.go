@@ -102,24 +102,6 @@ func TestAFollowersFirstListOutlastsARebuild(t *testing.T) {
 	})
 }
 
-func TestStandingSaysWhenItsPastIsLost(t *testing.T) {
-	withPagedNode(t, confirmed, func(n *pagedNode) {
-		standing := func(at time.Time, more string) rawReply {
-			return n.call("GET /v1/standing?min_count=2&as_of="+at.UTC().Format(time.RFC3339Nano)+more, "")
-		}
-		before := time.Now()
-		time.Sleep(time.Second)
-		n.restart(func() { n.disk = disktest.New() })
-		n.see("bug", 0, 1)
-		n.store.FollowLab(caughtUp{})
-		n.see("later", 0)
-		n.see("latest", 0)
-		wantFields(t, standing(before, ""), http.StatusOK, `{"inexact":true}`)
-		equal(t, "if it must be exact", standing(before, "&exact=true").status, http.StatusGone)
-		wantFields(t, standing(time.Now(), "&exact=true"), http.StatusOK, `{"inexact":null}`)
-	})
-}
-
 type caughtUp struct{}
 
 func (caughtUp) Now() time.Time { return time.Now() }

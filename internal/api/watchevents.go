@@ -6,6 +6,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/query/explain"
 	"tallowreach.example/echomem/internal/query/watch"
 )
 
@@ -16,7 +17,11 @@ type encodedEvent struct {
 }
 
 // encodeWatchEvents spells each event as writeJSON spells a client.WatchEvent, but only for the first watch that has it.
-func (s *server) encodeWatchEvents(out *outbox, events []*watch.Event, peers *mesh.Status) error {
+func (s *server) encodeWatchEvents(c *call, params *watchParams, out *outbox, events []*watch.Event, peers *mesh.Status) error {
+	rivals, err := s.encodeRivals(c, params, events)
+	if err != nil {
+		return err
+	}
 	view, version := viewOf(*peers), s.versionOf(query.Version{})
 	expiry := [3]int64{version.Horizon.UnixMicro(), version.Loosened.UnixMicro(), version.LoosenedAt.UnixMicro()}
 	current, err := endOfEvent(view)
@@ -41,11 +46,30 @@ func (s *server) encodeWatchEvents(out *outbox, events []*watch.Event, peers *me
 			encoded = &encodedEvent{text, expiry}
 			e.Encoded.Store(encoded)
 		}
-		if _, err = out.Write(encoded.text); err == nil {
-			_, err = out.Write(end)
+		for _, part := range [][]byte{encoded.text, rivals[i], end} {
+			if err == nil {
+				_, err = out.Write(part)
+			}
 		}
 	}
 	return err
+}
+
+// encodeRivals spells that field of each event, for a watch that wants it.
+func (s *server) encodeRivals(c *call, params *watchParams, events []*watch.Event) (fields [][]byte, err error) {
+	fields = make([][]byte, len(events))
+	if !params.Rivals {
+		return fields, nil
+	}
+	rivals, err := explain.Rivals(c, s.Queries, mapped(events, func(e *watch.Event) *query.Finding { return &e.Finding }), params.Joined)
+	for i := 0; i < len(rivals) && err == nil; i++ {
+		if len(rivals[i]) > 0 {
+			b := bytes.NewBufferString(`"rivals":`)
+			err = writeJSON(b, mapped(rivals[i], rivalOf))
+			fields[i] = append(b.Bytes(), ',')
+		}
+	}
+	return fields, err
 }
 
 // noView is how an event with an empty view ends.
@@ -55,7 +79,7 @@ func (s *server) startOfEvent(e *watch.Event) ([]byte, error) {
 	b := buffers.Get().(*bytes.Buffer)
 	defer recycle(b)
 	b.WriteString("id: " + e.EventID + "\ndata: ")
-	err := writeJSON(b, &client.WatchEvent{Finding: findingWith(e.Finding, e.Joined), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version)})
+	err := writeJSON(b, &client.WatchEvent{Finding: findingWith(e.Finding, e.Joined), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version), Hint: client.Hint(e.Hint)})
 	b.WriteString("\n\n")
 	return bytes.Clone(bytes.TrimSuffix(b.Bytes(), noView)), err
 }

@@ -32,7 +32,7 @@ func TestASharedEventIsSpeltWithEachWatchsOwnView(t *testing.T) {
 			want.WriteString("\n")
 		}
 		var out outbox
-		must(0, s.encodeWatchEvents(&out, events, &peers))
+		must(0, s.encodeWatchEvents(nil, new(watchParams), &out, events, &peers))
 		must(0, out.sendTo(&got))
 		equal(t, "the events", got.String(), want.String())
 	}

@@ -5,7 +5,7 @@ type Hold struct {
 	// Name stands for all that the restore reads. Began is the lab's time in microseconds, and later than that of any hold then known.
 	Name  uint64 `cbor:"1,keyasint"`
 	Began uint64 `cbor:"2,keyasint"`
-	// Brings spans the clocks of the claims that the lab lacked.
+	// Brings spans the clocks of the claims that the lab lacked. Only nodes of 0.5.0 go by it.
 	Brings Clocks `cbor:"3,keyasint"`
 	// Ended is set once this node has all of them.
 	Ended bool `cbor:"4,keyasint,omitempty"`
@@ -13,12 +13,7 @@ type Hold struct {
 	From    uint64 `cbor:"5,keyasint,omitempty"`
 	To      uint64 `cbor:"6,keyasint,omitempty"`
 	Settled bool   `cbor:"7,keyasint,omitempty"`
-	// Late is set if this node was away as the restore began. Expired is the furthest that the horizon had come when it Settled.
-	Late    bool   `cbor:"8,keyasint,omitempty"`
-	Expired uint64 `cbor:"9,keyasint,omitempty"`
-	// Watermarks has, for some nodes, the clock up to which this one held all of their claims as the stretch began. A later claim of theirs
-	// may be a live one. Once it is Settled, each stands in for the Latest of Restored. It is shared, and may be nil.
-	Watermarks *map[string]uint64 `cbor:"180,keyasint,omitempty"`
+	// Keys 8, 9 and 180 are retired.
 }
 
 // EncodeHolds returns the content of a file of them.
@@ -30,15 +25,6 @@ func DecodeHolds(content []byte) []Hold {
 		return *holds
 	}
 	return nil
-}
-
-// Restored spans the clocks of the claims in the stretch that can be taken for the restore's. A Late node's stretch has all
-// that it missed, and among that only a claim which had expired cannot be a live one.
-func (h *Hold) Restored() Clocks {
-	if h.Late {
-		return Clocks{h.Brings.Earliest, min(h.Brings.Latest, h.Expired)}
-	}
-	return h.Brings
 }
 
 // Clocks is those from the Earliest to the Latest, both included.

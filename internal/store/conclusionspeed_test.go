@@ -45,3 +45,22 @@ func BenchmarkNameConclusions(b *testing.B) {
 		})
 	}
 }
+
+// standingAfter returns what a watch leaves standing, and wants each event to be news.
+func (w *world) standingAfter(s *Store, q WatchQuery, lastEventID string) (standing map[claim.FindingID]bool, position string) {
+	watch, err := s.Watch(q, lastEventID)
+	must(w.t, err)
+	defer watch.Close()
+	standing = map[claim.FindingID]bool{}
+	for idle := false; !idle; idle = watch.Idle() {
+		events, err := watch.Step()
+		must(w.t, err)
+		for _, e := range events {
+			w.equal("it had stood", standing[e.Finding.ID], e.Fell)
+			if standing[e.Finding.ID] = true; e.Fell {
+				delete(standing, e.Finding.ID)
+			}
+		}
+	}
+	return standing, watch.Position()
+}

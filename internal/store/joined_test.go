@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
@@ -124,17 +123,11 @@ func TestAJoinedWatchTellsEachRiseAndFallOnce(t *testing.T) {
 			for readSome() {
 			}
 			w.equal("what the reader was told", r.told, r.due(w.oracle(w.claims)))
-			time.Sleep(time.Minute)
-			stood, _, err := s.reads().Stood(t.Context(), query.StoodQuery{Threshold: q.Threshold, Verdict: q.Verdict, Prefix: q.Prefix, Links: q.Links, At: time.Now(), Limit: 1000})
-			w.equal("how many stood", []any{len(stood), err}, []any{len(r.told), nil})
-			for _, f := range stood {
-				w.equal("what stood", r.news(&f.Finding), r.told[f.ID])
-			}
 		})
 	})
 }
 
-// The pager takes a state that rests on less for old news.
+// A reader takes a state that rests on less for old news.
 func TestAJoinedVersionGrowsWhenAGroupParts(t *testing.T) {
 	w := newWorld(t, 1, 5).withLinks()
 	s := w.open(disktest.New())

@@ -49,7 +49,6 @@ type (
 	Uncounted      = explain.Uncounted
 	Changed        = explain.Changed
 	Fall           = query.Fall
-	StoodQuery     = query.StoodQuery
 	Watch          = watch.Watch
 	WatchQuery     = watch.Query
 	Version        = query.Version
@@ -123,10 +122,6 @@ func (s *Store) Compare(ctx context.Context, a, b claim.ID) (lineage.Comparison,
 
 func (s *Store) Roots(ctx context.Context, id claim.ID) (query.Roots, error) {
 	return s.reads().Roots(ctx, id)
-}
-
-func (s *Store) Stood(ctx context.Context, q query.StoodQuery) (found []query.Stood, next string, err error) {
-	return s.reads().Stood(ctx, q)
 }
 
 func (s *Store) Survey(p tally.Pinned) *query.Survey { return s.reads().Survey(p) }

@@ -1,5 +1,7 @@
 # A watch keeps its place, and a version only delays news
 
+> Superseded in part by [A pager reports the present](a-pager-reports-the-present.md).
+
 Topic: Importers, agents and the page
 
 The pager promises to miss nothing. Models that tested from outside showed two ways in which it did.

@@ -1,5 +1,7 @@
 # The node's record of when it accepted claims
 
+> Superseded in part by [A pager reports the present](a-pager-reports-the-present.md).
+
 Bugs 215, 486, 763, 843, 902, 842 and 741.
 
 ## The problem

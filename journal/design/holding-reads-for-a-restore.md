@@ -1,5 +1,7 @@
 # A restore holds back the lab's reads
 
+> Superseded in part by [A pager reports the present](a-pager-reports-the-present.md).
+
 ## The problem
 
 A restore loads claims in order of id, so a bug's witnesses come long before its resolve. Each spreads as soon as it is accepted. A lab that was serving answered with those states at full coverage, and paged bugs that were fixed long ago ([3252](../bugs/3252-a-restore-pages-resolved-bugs.md)).

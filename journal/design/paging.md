@@ -1,5 +1,7 @@
 # A pager that can be killed and moved
 
+> Superseded in part by [A pager reports the present](a-pager-reports-the-present.md).
+
 ## The problem
 
 An event id means something only on the node that gave it, since each node accepts claims in its own order. A pager that moved got a

@@ -54,7 +54,6 @@ type Table struct {
 	links    *links.Table
 	now      func() time.Time
 	announce func()
-	coverage Coverage
 	// holds has one for each name, the earliest first.
 	holds []*hold
 	// known is a copy of those. It is shared, and so is replaced and never changed.
@@ -63,8 +62,8 @@ type Table struct {
 }
 
 // New returns a Table that calls announce when its heartbeats would say something new.
-func New(t *links.Table, kept Config, coverage Coverage, now func() time.Time, announce func()) *Table {
-	table := &Table{links: t, coverage: coverage, now: now, announce: announce, known: &kept.Held, saver: links.NewSaver(t, kept)}
+func New(t *links.Table, kept Config, now func() time.Time, announce func()) *Table {
+	table := &Table{links: t, now: now, announce: announce, known: &kept.Held, saver: links.NewSaver(t, kept)}
 	for _, h := range kept.Held {
 		h.From, h.To = min(h.From, t.Store.Head()), min(h.To, t.Store.Head())
 		table.holds = append(table.holds, &hold{Hold: h})
@@ -91,7 +90,7 @@ func (t *Table) Place(name string, brings manifest.Clocks) (isNew bool) {
 		if len(t.holds) > 0 {
 			now = max(now, t.holds[len(t.holds)-1].Began+1)
 		}
-		h = t.add(numberOf(name), now, brings, false)
+		h = t.add(numberOf(name), now, brings)
 	}
 	h.Brings = h.Brings.With(brings)
 	t.saver.Hurry()
@@ -129,11 +128,11 @@ func (t *Table) find(is func(*hold) bool) *hold {
 }
 
 // add takes a hold in place of any earlier one of its name. Those that overlap here share their stretch.
-func (t *Table) add(name, began uint64, brings manifest.Clocks, late bool) *hold {
-	h := &hold{Hold: manifest.Hold{Name: name, Began: began, Brings: brings, From: t.links.Store.Head(), Late: late, Watermarks: t.watermarks()}}
+func (t *Table) add(name, began uint64, brings manifest.Clocks) *hold {
+	h := &hold{Hold: manifest.Hold{Name: name, Began: began, Brings: brings, From: t.links.Store.Head()}}
 	for _, other := range t.holds {
 		if !other.Settled {
-			h.From, h.Watermarks = other.From, other.Watermarks
+			h.From = other.From
 		}
 		if other.Name == name { // a node that has missed both gets the claims of both
 			h.Brings = h.Brings.With(other.Brings)
@@ -195,7 +194,7 @@ func (t *Table) Hear(heartbeat links.Heard) {
 			t.tellAgain(t.holds...)
 			continue
 		} else if h == nil || h.Began < told.Began {
-			h = t.add(told.Name, told.Began, told.Brings, told.Ended || t.now().Sub(time.UnixMicro(int64(told.Began))) > newsFor)
+			h = t.add(told.Name, told.Began, told.Brings)
 		}
 		h.Brings = h.Brings.With(told.Brings)
 		switch heard := t.heardOf(h); {
@@ -220,13 +219,12 @@ func (t *Table) Synced(heartbeat links.Heard) {
 	}
 }
 
-// Advance settles the holds once all have ended, and saves any change. furthest says how far the lab's horizon has ever come.
-func (t *Table) Advance(furthest func() uint64) {
+// Advance settles the holds once all have ended, and saves any change.
+func (t *Table) Advance() {
 	open := t.find(func(h *hold) bool { return !h.Ended }) != nil
 	for _, h := range t.holds {
 		if !open && !h.Settled {
-			h.To, h.Expired, h.Settled = t.links.Store.Head(), furthest(), true
-			h.Watermarks = t.settledWatermarks(h)
+			h.To, h.Settled = t.links.Store.Head(), true
 		}
 	}
 	if !slices.EqualFunc(t.holds, *t.known, func(h *hold, known manifest.Hold) bool { return h.Hold == known }) {

@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
@@ -88,8 +87,6 @@ func TestANodeThatMissedARestoreKnowsWhereItsClaimsCame(t *testing.T) {
 		for _, n := range w.all {
 			if known := *n.status().Restored; len(known) != 1 || known[0].From != 0 || known[0].To != 1000 || known[0].Brings != restoredClocks {
 				t.Errorf("once rank %d is back, rank %d knows of %+v", cutOff, n.rank, known)
-			} else if away := (n.rank == cutOff) != (home.rank == cutOff); (known[0].Restored() != restoredClocks) != away {
-				t.Errorf("with rank %d cut off and nothing expired, rank %d takes %v for restored", cutOff, n.rank, known[0].Restored())
 			}
 		}
 	}
@@ -131,31 +128,4 @@ func TestAnOldRestorePutsOffNoCutWhileDisksAreRefilled(t *testing.T) {
 		return m
 	})
 	w.run(10 * time.Second)
-}
-
-func TestOnlyClaimsFromBeforeASplitPassForRestoredOnceItHeals(t *testing.T) {
-	t.Parallel()
-	w := running(t, setup{nodes: 5})
-	home, cutOff, dead := w.all[0], w.all[3], w.all[4]
-	w.run(15 * time.Second)
-	dead.kill()
-	w.split(w.isolate([]*node{cutOff}))
-	w.run(time.Minute)
-	home.input(func(now time.Duration) {
-		home.machine.Holds(now).Place("a backup", manifest.Clocks{Latest: math.MaxUint64})
-	})
-	w.run(15 * time.Second)
-	w.heal()
-	w.run(30 * time.Second)
-	home.setHold("a backup", false)
-	w.within(5*time.Second, "released", func() error { return w.allHeld(false) })
-	h := (*home.status().Restored)[0]
-	if age := time.Duration(h.Began-(*h.Watermarks)[cutOff.peer.Name]) * time.Microsecond; age < time.Minute || age > time.Minute+5*time.Second {
-		t.Errorf("it takes claims for restored until %v before the restore", age)
-	} else if len(*h.Watermarks) != 1 {
-		t.Errorf("it doubts the claims of %v", *h.Watermarks)
-	}
-	if late := (*cutOff.status().Restored)[0]; late.Watermarks != nil || late.Restored().Latest != 0 {
-		t.Errorf("with nothing expired, the node that was cut off knows of %+v", late)
-	}
 }

@@ -6,13 +6,13 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// Recall asks which of some claims the receiver had accepted Ago before the Clock of its Hello.
+// Recall asks which of some claims the receiver had accepted Ago before the Clock of its Hello. Only 0.5.0 asks.
 type Recall struct {
 	Clock, Ago time.Duration
 	IDs        []claim.ID
 }
 
-// Recalled answers a Recall, with Accepted or Absent for each id. It is empty if the sender has no record of that time.
+// Recalled answers a Recall, with Accepted or Absent for each id. An empty one, which is all that later releases send, says that it is not known.
 type Recalled struct{ Held []Holding }
 
 func (*Recall) kind() kind   { return kindRecall }

@@ -45,8 +45,8 @@ type telling struct {
 }
 
 type judged struct {
-	threshold         query.Threshold
-	changes, outdated bool
+	threshold                query.Threshold
+	changes, hints, outdated bool
 }
 
 // steady reports whether only a claim of the finding's own can change its numbers.

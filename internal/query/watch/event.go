@@ -44,13 +44,13 @@ func (w *Watch) isOutdated(v *query.View, e *effect) (bool, error) {
 		return false, nil // as for most: nothing has happened since
 	}
 	for _, j := range e.judged {
-		if j.threshold == w.query.Threshold && j.changes == w.query.Changes {
+		if j.threshold == w.query.Threshold && j.changes == w.query.Changes && j.hints == w.query.Hints {
 			return j.outdated, nil
 		}
 	}
 	outdated, err := w.overtaken(v, e.is, &e.stage, e.newest)
 	if err == nil && e.page != nil && len(e.judged) < mostJudged {
-		e.judged = append(e.judged, judged{w.query.Threshold, w.query.Changes, outdated})
+		e.judged = append(e.judged, judged{w.query.Threshold, w.query.Changes, w.query.Hints, outdated})
 		e.page.grow(judgedBytes)
 	}
 	return outdated, err

@@ -175,13 +175,20 @@ func (w *Watch) examineLinked(s *shift, finding uint64, b *batch) error {
 	if err := cmp.Or(errBefore, errAfter); err != nil || was == nil && is == nil {
 		return err
 	}
-	if was != nil && is != nil && !w.isNews(was, is) && (!w.query.Regroups || slices.Equal(was.Members(), is.Members())) {
-		return nil
-	}
-	if history, err := w.isHistory(s.view, finding, w.standingJoined(s.view, finding)); history || err != nil {
-		return err
-	}
 	e := &Event{EventID: w.Position(), Fell: is == nil, Joined: true}
+	if was != nil && is != nil {
+		if w.query.Hints {
+			if regrouped, err := s.regrouped(is.Subject); err != nil {
+				return err
+			} else if regrouped {
+				e.Hint = Regrouped
+			}
+		}
+		otherMembers := (w.query.Regroups || w.query.Hints) && !slices.Equal(was.Members(), is.Members())
+		if !w.isNews(was, is) && !otherMembers && e.Hint == "" {
+			return nil
+		}
+	}
 	err := w.fillJoined(e, s, finding)
 	if err == nil {
 		b.add(e)

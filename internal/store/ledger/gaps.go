@@ -11,17 +11,6 @@ import (
 // longestRecord is more than any record takes.
 const longestRecord = claim.MaxPayload + 1<<10
 
-// EndAt returns the position in the log after so many claims, or 0 if that is no longer known.
-func (s State) EndAt(claims uint64) (blocklog.Position, error) {
-	if claims == s.Head.Claims {
-		return s.End, nil
-	} else if claims == 0 || !s.HasMark(claims) {
-		return 0, nil
-	}
-	last, err := s.place(claims - 1)
-	return last.end(), err
-}
-
 // CheckFitsGap returns ErrGone unless an earlier index's mark is of a claim that has been dropped, and has the same held claims after it here.
 func (s State) CheckFitsGap(m Mark) error {
 	if s.Base == 0 || m.Claims < s.Base || m.Claims > s.Head.Claims || s.WasDropped(m.Claims) {
@@ -35,14 +24,6 @@ func (s State) CheckFitsGap(m Mark) error {
 		return err
 	}
 	return s.checkInGap(m, next.position)
-}
-
-// Renumber returns this index's mark for an earlier one's, given the position in the log at which that was, or ErrGone.
-func (s State) Renumber(m Mark, end blocklog.Position) (ours Mark, err error) {
-	if ours, err = s.MarkBefore(end); err != nil || ours.Stamp == m.Stamp {
-		return ours, err
-	}
-	return ours, s.checkInGap(Mark{ours.Claims, m.Stamp}, end)
 }
 
 // checkInGap returns ErrGone unless a mark's stamp is that of a record that could end at a position, and lies between the held claims on either side of the mark.

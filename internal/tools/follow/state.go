@@ -30,7 +30,10 @@ func openState(path string) (s *state, err error) {
 	if path == "" {
 		return s, nil
 	}
-	if s.lock, err = disk.LockBeside(path, "follower"); err != nil {
+	if s.path, err = disk.FollowLinks(path); err != nil {
+		return nil, err
+	}
+	if s.lock, err = disk.LockBeside(s.path, "follower"); err != nil {
 		return nil, err
 	}
 	saved, err := os.ReadFile(path)

@@ -2,39 +2,57 @@ package notify
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"time"
 
 	"tallowreach.example/echomem/client"
 )
 
-var errUnanswered = errors.New("the node does not say what stood at the start; it may be of an earlier release")
-
-// skipStanding takes the findings that stood on the node at SkipBefore as reported, however much later the node first answers.
+// skipStanding takes all that stands as reported. The node's watch names that as of the moment at which it is opened.
 func (r *run) skipStanding(ctx context.Context) error {
-	start, err := r.startByNode(ctx)
+	t := r.hinted(false)
+	if r.If.Count > 0 {
+		t = r.conditionWatch()
+	}
+	stream, err := r.Node.Watch(ctx, t, "")
 	if err != nil {
 		return err
 	}
-	for f, err := range r.Node.AllStanding(ctx, r.Threshold, start) {
-		if _, notFound := missing(err); notFound {
-			return fmt.Errorf("%w: %w", errUnanswered, err)
-		} else if err != nil {
-			return err
-		}
-		if _, reported := r.recall(f.ID); !reported {
-			r.remember(client.WatchEvent{Finding: f.Finding, Version: f.Version}, r.SkipBefore)
-		}
-	}
-	r.SkipBefore = time.Time{}
-	return r.rewrite()
+	defer stream.Close()
+	return r.skipNamed(ctx, stream)
 }
 
-// startByNode returns SkipBefore by the node's clock. If in doubt it is early, which can only add a page.
-func (r *run) startByNode(ctx context.Context) (time.Time, error) {
-	ahead, err := r.Node.ClockAhead(ctx)
-	now := time.Now()
-	waited := max(now.Sub(r.SkipBefore), now.Round(0).Sub(r.SkipBefore)) // the wall clock may have been set back, or the machine suspended
-	return now.Add(-waited - ahead), err
+// skipNamed reads a new watch with hints until it has named all that stood, and makes that the pager's place.
+func (r *run) skipNamed(ctx context.Context, stream *client.Stream[client.WatchEvent]) error {
+	r.agenda = newAgenda()
+	for {
+		switch e := next(stream); {
+		case r.waitedOut(ctx, e.err):
+		case lostPlace(e.err):
+			return r.skipStanding(ctx)
+		case e.err != nil:
+			return e.err
+		case e.Hint == client.Named:
+			if r.If.Count == 0 {
+				r.Resume = place{EventID: e.position}
+			}
+			return nil
+		case e.ID == "":
+		case r.If.Count > 0:
+			if err := r.skipSubject(ctx, e.Subject); err != nil {
+				return err
+			}
+		case !e.Fell:
+			r.remember(e.ID, r.Selection.knownOf(e.Finding, nil))
+		}
+	}
+}
+
+func (r *run) skipSubject(ctx context.Context, subject string) error {
+	err := r.askAfterSubject(ctx, subject)
+	for err == nil && r.agenda.hasQuestion() {
+		var now client.Standing
+		if now, err = r.ask(ctx, r.agenda.next()); err == nil && now.Leader == now.ID {
+			r.remember(now.ID, r.Selection.knownOf(now.Finding, now.Sightings))
+		}
+	}
+	return err
 }

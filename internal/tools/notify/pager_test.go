@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,111 +13,126 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallowreach.example/echomem/client"
 )
 
-// A fakeNode has a fixed history, which it can be made to lack or to tell in part, as no real node can.
+// The rule itself is tested on a real store, in package api. These tests are of the file, and of nodes that answer badly.
+
+// A fakeNode has a fixed history. It is the pager's transport.
 type fakeNode struct {
-	name   string
-	events []client.WatchEvent // of a watch from the start
-	counts map[string]int      // of the findings that it holds
-	open   bool                // its pagers go by the open count
+	name string
+	// events has the findings that a watch from the start names. Those stand, and no others.
+	events []string
+	// roundTrip is how long each answer takes, and refused has the status that some findings get in place of one.
+	roundTrip time.Duration
+	refused   map[string]int
+	questions int
 }
 
-func stands(id string, count int) client.WatchEvent {
-	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: "about " + id, Count: count, Claims: count}}
-}
-
-func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if id, ok := strings.CutPrefix(r.URL.Path, "/v1/findings/"); ok {
-		if _, held := n.counts[id]; !held {
-			w.Header().Set(client.ConnectedHeader, "1/1")
-			w.WriteHeader(http.StatusNotFound)
-		}
-		_ = json.NewEncoder(w).Encode(stands(id, n.counts[id]).Finding)
-		return
+func (n *fakeNode) standing(id string) client.WatchEvent {
+	if !slices.Contains(n.events, id) {
+		return client.WatchEvent{Finding: client.Finding{ID: id}, Fell: true}
 	}
-	if r.URL.Path == "/v1/status" {
-		_, _ = fmt.Fprint(w, "{}")
-		return
+	return client.WatchEvent{Finding: client.Finding{ID: id, Subject: id, Count: 2}}
+}
+
+func (n *fakeNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(n.roundTrip)
+	w := httptest.NewRecorder()
+	if r.URL.Path != "/v1/watch" {
+		id := strings.Split(r.URL.Path, "/")[3]
+		if n.questions++; n.refused[id] != 0 {
+			w.WriteHeader(n.refused[id])
+		}
+		_ = json.NewEncoder(w).Encode(client.Standing{WatchEvent: n.standing(id), Leader: id, Majority: true})
+		return w.Result(), nil
 	}
 	next := 0
-	if cursor := r.Header.Get("Last-Event-ID"); cursor != "" {
-		if _, err := fmt.Sscanf(cursor, n.name+"%d", &next); err != nil {
+	if after := r.Header.Get("Last-Event-ID"); after != "" {
+		if _, err := fmt.Sscanf(after, n.name+"%d", &next); err != nil {
 			w.WriteHeader(http.StatusGone)
-			return
+			return w.Result(), nil
 		}
 	}
 	_, _ = fmt.Fprintf(w, "id: %s%d\n\n", n.name, next)
 	for ; next < len(n.events); next++ {
-		data, _ := json.Marshal(n.events[next])
+		data, _ := json.Marshal(n.standing(n.events[next]))
 		_, _ = fmt.Fprintf(w, "id: %s%d\ndata: %s\n\n", n.name, next+1, data)
 	}
-	_ = http.NewResponseController(w).Flush()
-	<-r.Context().Done()
+	_, _ = fmt.Fprint(w, "data: {\"hint\":\"named\"}\n\n")
+	rest, end := io.Pipe()
+	context.AfterFunc(r.Context(), func() { _ = end.Close() })
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(io.MultiReader(w.Body, rest))}, nil
 }
 
 var errRefused = errors.New("the receiver refused it")
 
-// page runs a pager until it has made as many reports as are wanted. The receiver refuses one that is wanted with a "!".
-func page(t *testing.T, node *fakeNode, path string, want ...string) {
+// page runs a pager for a minute, and returns the keys of its reports. The receiver refuses one that is wanted with a "!", which ends the run.
+func page(t *testing.T, node *fakeNode, path string, want ...string) (keys []string) {
 	t.Helper()
-	server := httptest.NewServer(node)
-	defer server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	var got []string
-	err := Pager{
-		Node: client.New(server.URL, ""), Threshold: client.Threshold{MinCount: 2, Open: node.open}, Limit: len(want),
-		Waiting: func(err error) { t.Error(err) },
-		Deliver: func(r Report) error {
-			text := fmt.Sprintf("%d %s%s", r.Number, map[bool]string{false: "+", true: "-"}[r.Fell], strings.TrimPrefix(r.Subject, "about "))
-			if want[len(got)] == text+"!" {
-				got = append(got, text+"!")
-				return errRefused
-			}
-			got = append(got, text)
-			return nil
-		},
-	}.Run(ctx, path)
-	if err != nil && !errors.Is(err, errRefused) || !slices.Equal(got, want) {
-		t.Fatalf("reported %q, and not %q: %v", got, want, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var got []string
+		err := Pager{
+			Node:      client.New("http://node", "", client.HTTPClient(&http.Client{Transport: node}), client.RetryFor(0)),
+			Threshold: client.Threshold{MinCount: 2}, Waiting: func(error) {},
+			Deliver: func(r Report) error {
+				text := fmt.Sprintf("%d %s%s", r.Number, map[bool]string{false: "+", true: "-"}[r.Fell], r.Subject)
+				keys = append(keys, r.Key)
+				if slices.Contains(want, text+"!") {
+					got = append(got, text+"!")
+					return errRefused
+				}
+				got = append(got, text)
+				return nil
+			},
+		}.Run(ctx, path)
+		if ended := errors.Is(err, errRefused) || ctx.Err() != nil; !ended || !slices.Equal(got, want) {
+			t.Errorf("reported %q, and not %q: %v", got, want, err)
+		}
+		cancel()
+		time.Sleep(time.Second) // for its watch to end
+	})
+	return keys
 }
 
 func TestAMoveReportsOnlyWhatRoseOrFellMeanwhile(t *testing.T) {
-	t.Parallel()
 	path := filepath.Join(t.TempDir(), "state")
-	first := &fakeNode{name: "A", events: []client.WatchEvent{stands("kept", 2), stands("fallen", 2)}}
-	page(t, first, path, "1 +kept", "2 +fallen")
-	reported := time.Now()
-	page(t, &fakeNode{name: "B", events: []client.WatchEvent{stands("kept", 3), stands("new", 2)}, counts: map[string]int{"kept": 3, "fallen": 1}},
-		path, "3 +new", "4 -fallen")
-	if waited := time.Since(reported); waited < spreadTime*9/10 {
-		t.Errorf("it trusted another node only %v after its last report", waited)
-	}
-	// Back on the first node, its old cursor would pass over the expiry of "new".
-	first.events, first.counts = first.events[:1], map[string]int{"kept": 2}
-	page(t, first, path, "5 -new")
+	page(t, &fakeNode{name: "A", events: []string{"kept", "fallen"}}, path, "1 +kept", "2 +fallen")
+	page(t, &fakeNode{name: "B", events: []string{"kept", "new"}}, path, "3 +new", "4 -fallen")
+	// Back on the first node, its old place would pass over the expiry of "new".
+	page(t, &fakeNode{name: "A", events: []string{"kept"}}, path, "5 -new")
 }
 
-func TestAnUnfinishedReportComesAgainWithItsNumber(t *testing.T) {
-	t.Parallel()
+func TestANodeThatKnowsThePlaceButNotALaterReportCorrectsIt(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
-	node := &fakeNode{name: "A", events: []client.WatchEvent{stands("a", 2), stands("b", 2), stands("c", 2)}}
-	page(t, node, path, "1 +a", "2 +b!")
+	page(t, &fakeNode{name: "A", events: []string{"a"}}, path, "1 +a")
+	page(t, &fakeNode{name: "A", events: []string{"a", "lost"}}, path, "2 +lost!")
+	page(t, &fakeNode{name: "A", events: []string{"a"}}, path, "2 +lost", "3 -lost")
+}
+
+func TestAnUnfinishedReportComesAgainWithItsNumberAndKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	node := &fakeNode{name: "A", events: []string{"a", "b", "c"}}
+	first := page(t, node, path, "1 +a", "2 +b!")
 	page(t, node, path, "2 +b!")
-	page(t, node, path, "2 +b", "3 +c")
+	if again := page(t, node, path, "2 +b", "3 +c"); again[0] != first[1] {
+		t.Errorf("its key was %s, and is %s", first[1], again[0])
+	}
+	if other := page(t, node, path+"2", "1 +a!"); other[0] == first[0] {
+		t.Error("two files have one key")
+	}
 }
 
 func TestAFileThatWasCutAnywhereLosesNoReport(t *testing.T) {
-	t.Parallel()
 	path := filepath.Join(t.TempDir(), "state")
-	node := &fakeNode{name: "A", events: []client.WatchEvent{stands("a", 2), stands("b", 2), stands("c", 2)}}
+	node := &fakeNode{name: "A", events: []string{"a", "b", "c"}}
 	all := []string{"1 +a", "2 +b", "3 +c"}
-	page(t, node, path, all[:2]...)
+	page(t, node, path, all...)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
@@ -125,62 +141,73 @@ func TestAFileThatWasCutAnywhereLosesNoReport(t *testing.T) {
 		if err := os.WriteFile(path, content[:size], 0o600); err != nil {
 			t.Fatal(err)
 		}
-		done := strings.Count(string(content[:size]), "}\n{\"cursor\":\"A1\"}") + strings.Count(string(content[:size]), "}\n{\"cursor\":\"A2\"}")
-		page(t, node, path, all[done:]...)
+		page(t, node, path, all[strings.Count(string(content[:size]), "}\n{}"):]...)
+	}
+}
+
+func TestAStartOnADistantNodeAsksOnlyAfterWhatDiffers(t *testing.T) {
+	path, node := filepath.Join(t.TempDir(), "state"), &fakeNode{name: "A"}
+	var want []string
+	for i := range 500 {
+		node.events, want = append(node.events, fmt.Sprint("f", i)), append(want, fmt.Sprintf("%d +f%d", i+1, i))
+	}
+	page(t, &fakeNode{name: "B", events: node.events[:300]}, path, want[:300]...)
+	node.roundTrip = 100 * time.Millisecond
+	if page(t, node, path, want[300:]...); node.questions != 200 {
+		t.Errorf("it asked %d questions for 200 reports", node.questions)
+	}
+}
+
+func TestAQuestionWithNoAnswerIsNoFallAndHoldsUpNoOther(t *testing.T) {
+	for _, status := range []int{http.StatusNotFound, http.StatusServiceUnavailable} {
+		path := filepath.Join(t.TempDir(), "state")
+		page(t, &fakeNode{name: "A", events: []string{"old"}}, path, "1 +old")
+		node := &fakeNode{name: "B", events: []string{"slow", "new"}, refused: map[string]int{"old": status, "slow": status}}
+		page(t, node, path, "2 +new")
+		node.refused = nil
+		page(t, node, path, "3 +slow", "4 -old")
 	}
 }
 
 func TestTwoPagersCannotShareAFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "state")
 	first, _, err := openState(path, selection{})
-	if err != nil {
+	if err = errors.Join(err, os.Symlink(path, path+"-link")); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = first.close() }()
-	if _, _, err := openState(path, selection{}); err == nil || !strings.Contains(err.Error(), "another watch") {
-		t.Errorf("the second got %v", err)
+	for _, name := range []string{path, path + "-link"} {
+		if _, _, err := openState(name, selection{}); err == nil || !strings.Contains(err.Error(), "another watch") {
+			t.Errorf("the second got %v", err)
+		}
 	}
 }
 
-func TestAPagerThatWasAwayReportsARegressionOnce(t *testing.T) {
-	t.Parallel()
-	path := filepath.Join(t.TempDir(), "state")
-	open := func(id string, resolvedAt time.Time) client.WatchEvent {
-		e := stands(id, 2)
-		e.OpenCount, e.ResolvedAt = 2, resolvedAt
-		return e
+func TestAStateThatIsALinkIsKeptInItsTarget(t *testing.T) {
+	target, link := filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(target, link); err != nil {
+		t.Fatal(err)
 	}
-	page(t, &fakeNode{name: "A", events: []client.WatchEvent{stands("kept", 2), stands("back", 2), stands("fixed", 2)}}, path, "1 +kept", "2 +back", "3 +fixed")
-	// It takes up the open count with the same file. A finding that goes unnamed here has an open count of 0.
-	back := open("back", time.Unix(1_800_000_000, 0))
-	page(t, &fakeNode{name: "A", open: true, events: []client.WatchEvent{open("kept", time.Time{}), back, back}, counts: map[string]int{"fixed": 2}},
-		path, "4 +back", "5 -fixed")
+	page(t, &fakeNode{name: "A", events: []string{"a"}}, link, "1 +a")
+	page(t, &fakeNode{name: "A", events: []string{"a", "b"}}, link, "2 +b")
+	page(t, &fakeNode{name: "A", events: []string{"a", "b", "c"}}, target, "3 +c")
 }
 
 func TestTheFilesOfEarlierReleasesKeepTheirMemory(t *testing.T) {
-	t.Parallel()
 	const start = `{"format":"echomem-watch","version":1,"selection":{"min_count":2},"reports":7,`
-	versioned := func(id string, steps int) client.WatchEvent {
-		e, clock := stands(id, 2), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-		e.Version = client.Version{Steps: steps, Earliest: clock, Latest: clock}
-		return e
-	}
 	for name, content := range map[string]string{
 		"with counts": `"standing":{"kept":{"subject":"kept","count":2},"lost":{"subject":"lost","count":2}}}`,
 		"with statements": `"standing":{"kept":{"subject":"kept","count":2,"statements":2,"last_at":"2026-01-01T00:00:00Z"},"lost":{"subject":"lost","count":2,"statements":2}},` +
-			`"fallen":{"back":{"subject":"back","count":1,"statements":3,"watched":true},"retracted":{"subject":"retracted","count":1,"statements":3,"last_at":"2026-01-01T00:00:00Z"}}}`,
+			`"fallen":{"back":{"subject":"back","count":1,"statements":3,"watched":true}}}`,
+		"with a place and a group": `"digests":true,"cursor":"A2","standing":{"kept":{"subject":"kept","count":2,"members":2,"in_step":true},"lost":{"subject":"lost","count":2}}}` +
+			"\n" + `{"place":"~A2","stand_ins":{"kept":["kept","other"]}}`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			path := filepath.Join(t.TempDir(), "state")
 			if err := os.WriteFile(path, []byte(start+content+"\n"), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			node := &fakeNode{name: "A", events: []client.WatchEvent{versioned("kept", 2), versioned("back", 4)}, counts: map[string]int{"kept": 2}}
-			if strings.Contains(content, "retracted") {
-				node.events = slices.Insert(node.events, 0, versioned("retracted", 2))
-			}
-			page(t, node, path, "8 +back", "9 -lost")
+			page(t, &fakeNode{name: "A", events: []string{"kept", "back"}}, path, "8 +back", "9 -lost")
 		})
 	}
 }

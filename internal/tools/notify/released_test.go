@@ -29,9 +29,9 @@ func opensWhole(t *testing.T, content []byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stands, fixed := s.Standing[claim.FindingOf("stands", "crashes", "").String()], s.Fallen[claim.FindingOf("fixed", "crashes", "").String()]
-	if len(s.Standing) != 1 || stands.Count != 2 || absent(stands.Version) || fixed.ResolvedAt.IsZero() || s.Reports != 3 || s.Cursor == "" || s.Name == "" {
-		t.Errorf("it opens as %+v", s.snapshot)
+	stands := s.Standing[claim.FindingOf("stands", "crashes", "").String()]
+	if len(s.Standing) != 1 || stands.Count != 2 || s.Reports != 3 || s.Unsure != nil || s.Name != "-6PBPZXBW32NNH7NLUFWJS5TWBI" {
+		t.Errorf("it opens as %+v", s.memory)
 	}
 	if err := s.close(); err != nil {
 		t.Error(err)

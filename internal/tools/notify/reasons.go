@@ -1,0 +1,198 @@
+package notify
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+const (
+	// upkeepEvery is how often the place is saved, and pending falls are looked at.
+	upkeepEvery = 250 * time.Millisecond
+	// mostSavedQuestions bounds the agenda that is saved with a place. With a longer one the earlier place stays.
+	mostSavedQuestions = 256
+)
+
+// always is ready in any select.
+var always = func() chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()
+
+// follow takes the events of the node's watch, and asks one question at a time, until the watch cannot go on.
+func (r *run) follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.agenda = newAgenda()
+	events, position := make(chan event, eventBuffer), r.Resume.EventID
+	if err := r.open(ctx, events); err != nil {
+		return err
+	}
+	r.agenda.askSoon(slices.Sorted(maps.Keys(r.Resume.Ask))...)
+	for id, was := range r.Standing {
+		if r.Threshold.Open && len(was.Sightings) == 0 { // it was taken from an event, or from an older pager's file
+			r.agenda.idle.push(id)
+		} else if position == "" {
+			r.agenda.unnamed[id] = true
+		}
+	}
+	for upkeep := time.Tick(upkeepEvery); ; {
+		var question <-chan struct{}
+		if r.agenda.hasQuestion() {
+			question = always
+		}
+		var err error
+		select {
+		case e := <-events:
+			position, err = r.takeAll(ctx, e, events, position)
+		case <-question:
+			err = r.askNext(ctx)
+		case <-upkeep:
+			r.agenda.askAfterRipeFalls()
+			err = r.savePlace(position)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// open starts the watches. With a condition few of the findings at the threshold stand, so it is the condition's
+// watch that names them, at each start, and no place is kept.
+func (r *run) open(ctx context.Context, events chan<- event) error {
+	if r.If.Count == 0 {
+		return r.listen(ctx, r.hinted(false), r.Resume.EventID, false, events)
+	}
+	if err := r.listen(ctx, r.hinted(true), "", false, events); err != nil {
+		return err
+	}
+	return r.listen(ctx, r.conditionWatch(), "", true, events)
+}
+
+func (r *run) hinted(fromNow bool) client.Threshold {
+	t := r.Threshold
+	t.FromNow, t.Hints, t.Rivals = fromNow, true, false
+	return t
+}
+
+func (r *run) conditionWatch() client.Threshold {
+	return client.Threshold{Verdict: r.If.Verdict, MinCount: r.If.Count, Joined: r.Threshold.Joined, Hints: true}
+}
+
+// takeAll takes an event and those that have come behind it, and returns the position after them.
+func (r *run) takeAll(ctx context.Context, e event, events <-chan event, position string) (string, error) {
+	for left := len(events); ; left-- {
+		if err := r.take(ctx, e); err != nil {
+			return position, err
+		}
+		if e.err == nil && r.If.Count == 0 {
+			position = e.position
+		}
+		if left == 0 {
+			return position, nil
+		}
+		e = <-events
+	}
+}
+
+func (r *run) take(ctx context.Context, e event) error {
+	switch {
+	case client.Temporary(e.err): // the watch resumes by itself
+		r.Waiting(e.err)
+	case e.err != nil:
+		return e.err
+	case e.Hint == client.Named:
+		r.agenda.askAfterUnnamed()
+	case e.ID == "":
+	case e.ofCondition:
+		return r.patiently(ctx, func(ctx context.Context) error { return r.askAfterSubject(ctx, e.Subject) })
+	default:
+		r.compare(e.WatchEvent)
+	}
+	return nil
+}
+
+// compare puts on the agenda each finding about which an event differs from the memory.
+func (r *run) compare(e client.WatchEvent) {
+	concerned := r.concernedBy(r.Selection.groupOf(e.Finding))
+	if !e.Fell {
+		for _, id := range r.reportedOf(e.Finding) {
+			r.agenda.restartFall(id)
+		}
+	}
+	if len(concerned) != 1 || !r.agrees(e, concerned[0]) {
+		r.agenda.askSoon(concerned...)
+		if !e.Fell {
+			r.agenda.askSoon(e.ID)
+		}
+		return
+	}
+	delete(r.agenda.unnamed, concerned[0])
+}
+
+// agrees reports whether an event says of a reported finding just what is remembered.
+func (r *run) agrees(e client.WatchEvent, id string) bool {
+	was, is := r.Standing[id], r.Selection.knownOf(e.Finding, nil)
+	switch {
+	case e.Fell, e.Hint == client.Regrouped, !slices.Equal(was.Group, is.Group):
+		return false
+	case r.Threshold.Changes && was.Count != is.Count:
+		return false
+	case r.Threshold.Open && !was.ResolvedAt.Equal(is.ResolvedAt):
+		return false
+	}
+	return true
+}
+
+// askAfterSubject is for a subject whose condition may have changed. It bears on the findings of the whole group.
+func (r *run) askAfterSubject(ctx context.Context, subject string) error {
+	t, subjects := r.Threshold, []string{subject}
+	if t.Joined {
+		group, err := r.Node.Group(ctx, subject)
+		if err != nil {
+			return err
+		}
+		subjects = group.Subjects
+	}
+	for _, subject := range subjects {
+		for f, err := range r.Node.AllFindings(ctx, client.FindingQuery{Subject: subject, Verdict: t.Verdict, Links: t.Links}) {
+			if err != nil {
+				return err
+			}
+			r.agenda.askSoon(f.ID)
+		}
+	}
+	return nil
+}
+
+// askNext puts a question that gets no answer behind the others, so that one finding cannot hold them all up.
+func (r *run) askNext(ctx context.Context) error {
+	id := r.agenda.next()
+	now, err := r.ask(ctx, id)
+	if r.waitedOut(ctx, err) {
+		r.agenda.cancelFall(id)
+		r.agenda.idle.push(id)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return r.settle(now)
+}
+
+func (r *run) savePlace(position string) error {
+	if position != "" && r.agenda.size() <= mostSavedQuestions {
+		now := place{position, r.agenda.all()}
+		if now.EventID != r.Resume.EventID || !maps.Equal(now.Ask, r.Resume.Ask) {
+			if err := r.add(entry{Resume: &now}); err != nil {
+				return err
+			}
+		}
+	}
+	return r.sync()
+}

@@ -1,0 +1,97 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
+
+const (
+	// fallTime is how long a finding must be down before its fall is reported. It is how old a node's view of the lab may be,
+	// so by then the node has any witness that a connected peer had, or knows that it is cut off.
+	fallTime = 5 * time.Second
+	// minorityPoll is how often a fall is asked after on a node that is in touch with half of the lab or less.
+	minorityPoll = time.Second
+)
+
+// ask returns how a finding stands now.
+func (r *run) ask(ctx context.Context, id string) (client.Standing, error) {
+	was, reported := r.Standing[id]
+	return r.Node.Standing(ctx, id, client.Question{Threshold: r.Threshold, If: r.If, Reported: reported, Sightings: was.Sightings})
+}
+
+// settle reports how an answer differs from the memory. A joined bug keeps the finding by which it was first reported,
+// though an older one joins it. If two that were reported prove to be one, the younger falls.
+func (r *run) settle(now client.Standing) error {
+	was, reported := r.Standing[now.ID]
+	if !reported {
+		return r.rise(now)
+	}
+	if now.Fell || r.reportedOf(now.Finding)[0] != now.ID {
+		return r.fall(now, was)
+	}
+	r.agenda.cancelFall(now.ID)
+	is := r.Selection.knownOf(now.Finding, now.Sightings)
+	switch {
+	case r.Threshold.Open && regressed(now, was, is):
+		fall, rise := Report{WatchEvent: now.WatchEvent, Regressed: true}, Report{WatchEvent: now.WatchEvent, Regressed: true}
+		fall.Fell = true
+		if err := r.report(fall, nil); err != nil {
+			return err
+		}
+		return r.report(rise, now.Sightings)
+	case r.Threshold.Changes && is.Count != was.Count:
+		return r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
+	}
+	return r.note(now.ID, is)
+}
+
+// regressed reports whether a resolve has closed all the sightings that a standing finding was remembered by.
+// Where they are withdrawn or have expired, any later resolve is taken to have: a second page is better than none.
+func regressed(now client.Standing, was, is known) bool {
+	return now.Open == 0 && (now.Closed > 0 || is.ResolvedAt.After(was.ResolvedAt))
+}
+
+// rise reports a finding that stands, unless its group has been reported, or has another leader. Then that one is asked after.
+func (r *run) rise(now client.Standing) error {
+	switch others := r.reportedOf(now.Finding); {
+	case now.Fell:
+	case len(others) > 0:
+		r.agenda.askSoon(others...)
+	case now.Leader != now.ID:
+		r.agenda.askSoon(now.Leader)
+	default:
+		return r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
+	}
+	return nil
+}
+
+// fall reports a finding that has been down for fallTime on a node that is in touch with over half of the lab.
+func (r *run) fall(now client.Standing, was known) error {
+	if !now.Majority {
+		r.agenda.awaitFall(now.ID, time.Time{}, minorityPoll)
+		return nil
+	}
+	since := cmp.Or(r.agenda.falling[now.ID].since, time.Now())
+	if wait := fallTime - r.agenda.askedAt.Sub(since); wait > 0 {
+		r.agenda.awaitFall(now.ID, since, min(wait, fallTime))
+		return nil
+	}
+	r.agenda.cancelFall(now.ID)
+	now.Fell = true
+	if now.Subject == "" { // it has expired
+		now.Subject, now.Verdict = was.Subject, was.Verdict
+	}
+	return r.report(Report{WatchEvent: now.WatchEvent}, nil)
+}
+
+// reportedOf returns the findings of one's group that stand as reported, oldest first.
+func (r *run) reportedOf(f client.Finding) []string {
+	return slices.DeleteFunc(slices.Clone(r.Selection.groupOf(f)), func(id string) bool {
+		_, reported := r.Standing[id]
+		return !reported
+	})
+}
