@@ -5,6 +5,7 @@ package test
 import (
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 	"tallowreach.example/echomem/test/lengthy"
+	"tallowreach.example/echomem/test/workload"
 )
 
 func TestCrashes(t *testing.T) {
@@ -49,6 +51,18 @@ func TestSplits(t *testing.T) {
 		run := record(t, l)
 		l.Inflict(*seed, *rounds, lab.Splits)
 		run.check("publish local", "publish pending", "read 503")
+	})
+}
+
+func TestAPagerThatIsKilledAndMovedThroughCrashesAndSplits(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(5, 12)})
+		run := recordWith(t, l, func(c *workload.Config) {
+			c.Pager = &workload.Pager{Command: l.Command, State: filepath.Join(l.Dir, "pager.state")}
+		})
+		l.Inflict(*seed, *rounds, slices.Concat(lab.Crashes, lab.Splits))
+		run.check("paged a fall")
 	})
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -86,19 +87,43 @@ func TestAFollowersFirstListOutlastsARebuild(t *testing.T) {
 			n.publish(n.agents[0], observe(fmt.Sprint(i), "v"))
 		}
 		printed, errAll := map[string]bool{}, errors.New("all are printed")
-		err := follow.Follower{Node: n.agents[0], Waiting: func(error) {}, Deliver: func(batch []client.Claim) error {
+		err := follow.Follower{Node: n.agents[0], Waiting: func(error) {}, Flush: func() error { return nil }, Deliver: func(c client.Claim) error {
 			if len(printed) == 0 {
 				n.restart(n.removeIndex)
 			}
-			for _, c := range batch {
-				printed[c.ID] = true
-			}
+			printed[c.ID] = true
 			if len(printed) == claims {
 				return errAll
 			}
 			return nil
 		}}.Run(n.t.Context(), "")
 		equal(t, "its end", err, errAll)
+	})
+}
+
+func TestAFollowerThatStopsInABatchDoesNotNeedTheClaimsThatItDelivered(t *testing.T) {
+	withPagedNode(t, confirmed, func(n *pagedNode) {
+		errKilled := errors.New("it is killed")
+		followUntil := func(subject string) (delivered string) {
+			ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+			defer cancel()
+			err := follow.Follower{Node: n.agents[0], Waiting: func(error) {}, Flush: func() error { return nil }, Deliver: func(c client.Claim) error {
+				if c.Subject == subject {
+					return errKilled
+				}
+				delivered += c.Subject + " "
+				return nil
+			}}.Run(ctx, n.state)
+			equal(t, "it ended with "+err.Error(), errors.Is(err, errKilled) || ctx.Err() != nil, true)
+			return delivered
+		}
+		n.see("first", 0, 1)
+		equal(t, "the first run", followUntil(""), "first first ")
+		n.see("lone", 0)
+		n.see("bug", 0, 1)
+		equal(t, "the second", followUntil("bug"), "lone ")
+		n.expire()
+		equal(t, "the third", followUntil(""), "bug bug ")
 	})
 }
 

@@ -313,6 +313,14 @@ func TestDoctoredHistories(t *testing.T) {
 		"a watch":           {kept, func(h events) { h.watch(history.FeedItem{ID: "f", Count: 2}) }},
 		"a rise left out":   {checker.Falls, func(h events) { h.watch() }},
 		"a rise told twice": {checker.Falls, func(h events) { h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 2}) }},
+		"a pager's last word that is wrong": {checker.Falls, func(h events) {
+			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true})
+			h["watch"].Feed.Paged = true
+		}},
+		"a pager's regression with no resolve": {checker.Falls, func(h events) {
+			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 2, Fell: true}, history.FeedItem{ID: "f", Count: 2})
+			h["watch"].Feed.Paged = true
+		}},
 		"a fall with no cause": {checker.Falls, func(h events) {
 			h.watch(history.FeedItem{ID: "f", Count: 2}, history.FeedItem{ID: "f", Count: 1, Fell: true}, history.FeedItem{ID: "f", Count: 2})
 		}},

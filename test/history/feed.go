@@ -17,6 +17,8 @@ type Feed struct {
 	Open bool `json:"open,omitempty"`
 	// Joined says likewise that it goes by the joined count.
 	Joined bool `json:"joined,omitempty"`
+	// Paged says that it is a pager's reports, whose stretches may be from different nodes.
+	Paged bool `json:"paged,omitempty"`
 	// First is the position of Items[0] in the stream, from 0.
 	First int       `json:"first"`
 	Items FeedItems `json:"items"`

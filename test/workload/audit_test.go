@@ -64,7 +64,7 @@ func TestAnAuditThatACutOvertakesIsMadeAgain(t *testing.T) {
 				t.Fatal(err)
 			}
 			defer func() { _ = recorder.Close() }()
-			node := &lateNode{feeds: followFeeds(nil, nil, false, false, recorder), change: c.change}
+			node := &lateNode{feeds: followFeeds(Config{}, false, recorder), change: c.change}
 			node.status = httpapi.Status{State: httpapi.Ready, Digest: "empty", Horizon: "early"}
 			server := httptest.NewServer(node)
 			defer server.Close()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -21,20 +22,27 @@ type feeds struct {
 	followers sync.WaitGroup
 	streams   atomic.Int64
 	lastHeard atomic.Int64 // a history.Time: the latest event or new connection
+	// silence is how long the streams must be silent for a drain to end, and draining says that one has begun.
+	silence  time.Duration
+	draining atomic.Bool
 	// recording is locked while no event may be recorded.
 	recording sync.RWMutex
 }
 
-func followFeeds(fed, watched []httpapi.Node, resolves, links bool, recorder *history.Recorder) *feeds {
+func followFeeds(config Config, links bool, recorder *history.Recorder) *feeds {
+	followed := without(config.Nodes, config.Unfollowed)
 	ctx, stop := context.WithCancel(context.Background())
-	f := &feeds{recorder: recorder, stop: stop}
-	for _, node := range fed {
+	f := &feeds{recorder: recorder, stop: stop, silence: 1500 * time.Millisecond}
+	if config.Pager != nil {
+		f.page(ctx, config.Pager, followed, rand.New(rand.NewPCG(config.Seed, 7)))
+	}
+	for _, node := range spread(followed, config.Feeds) {
 		f.follow(ctx, &follower{feeds: f, node: node, op: history.Followed, path: "/v1/feed"})
 	}
-	for _, node := range watched {
+	for _, node := range spread(followed, config.Watches) {
 		path := "/v1/watch?min_count=" + strconv.Itoa(history.Threshold)
 		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path})
-		if resolves {
+		if config.Resolves {
 			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path + "&open=true", open: true})
 		}
 		if links {
@@ -55,8 +63,9 @@ func (f *feeds) follow(ctx context.Context, follower *follower) {
 // drain waits until all feeds have been silent for a while. It then stops following if mayEnd says so, and reports whether it has.
 // What they have recorded in that case is all from before mayEnd was called.
 func (f *feeds) drain(mayEnd func() bool) bool {
+	f.draining.Store(true)
 	for give := time.Now().Add(auditTimeout); time.Now().Before(give); time.Sleep(100 * time.Millisecond) {
-		if history.Now().Sub(history.Time(f.lastHeard.Load())) > 1500*time.Millisecond {
+		if history.Now().Sub(history.Time(f.lastHeard.Load())) > f.silence {
 			break
 		}
 	}

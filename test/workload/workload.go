@@ -41,6 +41,8 @@ type Config struct {
 	Late time.Duration
 	// Feeds and Watches are how many nodes have their /v1/feed and their /v1/watch followed.
 	Feeds, Watches int
+	// Pager, if set, is run and recorded too. It needs Resolves.
+	Pager *Pager
 	// Unfollowed has the nodes that are not picked for either.
 	Unfollowed map[string]bool
 	// Restarts has every node polled, so that the time from its stop until it is ready again is recorded as away.
@@ -88,8 +90,7 @@ func Start(config Config, recorder *history.Recorder) *Run {
 	statuses := Statuses(context.Background(), config.Nodes, 0)
 	recorder.Record(history.Event{Op: history.Began, Start: began, End: history.Now(), Statuses: statuses})
 	r.generator.version6 = slices.ContainsFunc(statuses, func(s httpapi.Status) bool { return s.FeatureLevel >= httpapi.Version6 })
-	followed := without(config.Nodes, config.Unfollowed)
-	r.feeds = followFeeds(spread(followed, config.Feeds), spread(followed, config.Watches), config.Resolves, r.generator.links(), recorder)
+	r.feeds = followFeeds(config, r.generator.links(), recorder)
 	var publishing bursts
 	if config.Bursts {
 		publishing.rng = rand.New(rand.NewPCG(config.Seed, 4))
