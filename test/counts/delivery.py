@@ -1,5 +1,6 @@
 """Gives a history to a node that is cut off, in a random order and with restarts, and checks it on the way."""
 
+from pager import Pager
 from reads import *
 from watches import Watch
 
@@ -32,11 +33,15 @@ async def deliver(node, claims, end, records, p, base):
     for r in new:
         if r.kind in (3, 4, 7, 9):
             todo.insert(R.randint(0, len(todo)), r)
-    models, watches, cursors, past, proc = [Model([], node.records)], [], [], [], node.process
+    models, watches, cursors = [Model([], node.records)], [], []
     watches += [Watch(node, p, models[0], 0) for _ in range(R.choice([1, 3, 18]))]
     for w in watches:
         w.models = models
         await w.open()
+    folder = tempfile.mkdtemp(dir=node.dir.parent)
+    pagers = [Pager(node, p, folder) for _ in range(3)]
+    for pager in pagers:
+        pager.start()
     dump["f"] = lambda: show(models[-1], order)
     while todo:
         if hasattr(todo[0], "issued"):
@@ -95,10 +100,10 @@ async def deliver(node, claims, end, records, p, base):
             watches.append(Watch(node, p, m, len(models) - 1))
             watches[-1].models = models
             await watches[-1].open()
-        if R.random() < float(os.environ.get("PAST", 0.04)):
-            await asyncio.sleep(0.12)
-            past.append((int(time.time() * 1e6), m))
-            await asyncio.sleep(0.12)
+        for pager in pagers:
+            if R.random() < 0.05:
+                pager.kill()
+                pager.start()
         for w in watches:
             if w.lazy and R.random() < 0.3:
                 await (w.close() if w.task else w.open())
@@ -119,23 +124,7 @@ async def deliver(node, claims, end, records, p, base):
 
             await until(back, 30, "harness: restart")
     await check(node, models[-1], p, base, 1, order)
-    for t, m in past:
-        for _ in range(4):
-            q = {**query(p, True), "limit": R.choice([1, 100])}
-            code, r = await node.call(url("/v1/standing", {**q, "as_of": t}))
-            if code != 200:
-                stats[f"standing {code}"] += 1
-                continue
-            got = await pages(node, "/v1/standing", {**q, "as_of": t}, "findings")
-            differ(
-                "standing: set",
-                sorted(x["id"][:6] for x in got),
-                sorted(f[:6] for f in m.matches(q, True)),
-                f"{q} restarted={proc is not node.process}",
-            )
-            for x in got:
-                if x["id"] in m.ev:
-                    finding("standing", m, x, ["claims", "relays", "cited_withdrawn"])
+    await asyncio.gather(*(pager.judge(models[-1]) for pager in pagers))
     await post(end)
     for w in watches:
         w.lazy = False

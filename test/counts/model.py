@@ -291,7 +291,7 @@ class Model:
         groups = defaultdict(list)
         for f, s in m.said.items():
             groups[f if s.same else (find(s.subject), s.verdict, s.body)].append(f)
-        m.group, m.jev = {}, {}
+        m.group, m.jev, m.root = {}, {}, find
         for fs in groups.values():
             fs.sort(key=lambda f: (m.age(f), f))
             e = m.evaluate([c for f in fs for c in m.inf[f]]) if len(fs) > 1 else m.ev[fs[0]]

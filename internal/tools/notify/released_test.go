@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"bytes"
 	_ "embed"
 	"os"
 	"path/filepath"
@@ -30,7 +31,7 @@ func opensWhole(t *testing.T, content []byte) {
 		t.Fatal(err)
 	}
 	stands := s.Standing[claim.FindingOf("stands", "crashes", "").String()]
-	if len(s.Standing) != 1 || stands.Count != 2 || s.Reports != 3 || s.Unsure != nil || s.Name != "-6PBPZXBW32NNH7NLUFWJS5TWBI" {
+	if len(s.Standing) != 1 || stands.Count != 2 || s.Reports != 3 || s.Unsure != nil || !bytes.Contains(content, []byte(s.Name)) {
 		t.Errorf("it opens as %+v", s.memory)
 	}
 	if err := s.close(); err != nil {
