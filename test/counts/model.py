@@ -1,4 +1,4 @@
-"""Works out every number from signed blocks and records alone, as docs/reference/counting.md tells for feature level 4."""
+"""Works out every number from signed blocks and records alone, as docs/reference/counting.md tells for feature level 5."""
 
 from collections import defaultdict
 from signed import *
@@ -93,7 +93,7 @@ class Model:
         cs = sorted(cs, key=lambda c: c.id)
         st, act, live, users, first = {}, {}, {}, defaultdict(list), {}
         known = {}
-        tested = lambda r: r.built + 1 if r.built else r.at
+        tested = lambda r: (r.built, True) if r.built else (r.at, False)  # and whether it is of code
         for c in cs:
             if not c.states:
                 continue
@@ -118,7 +118,7 @@ class Model:
                 if tied:
                     act.setdefault(tied, act[lead])
             for at, n in sorted(
-                (max(r.at, tested(r)) if r is c else m.home[m.f[r.id]].known[n], n)
+                (max((r.at, False), tested(r)) if r is c else m.home[m.f[r.id]].known[n], n)
                 for r in roots
                 if r.run and not many and not m.revoked(r) and not m.voided(r)
                 for n in (r.run, r.report)
@@ -126,7 +126,9 @@ class Model:
             ):
                 known.setdefault(n, at)
             g, left = (
-                (2, [c]) if c.kind == "observe" else (m.grade[c.id][0], [m.c[r] for r in m.grade[c.id][1]])
+                (1 if c.copy else 2, [c])
+                if c.kind == "observe"
+                else (m.grade[c.id][0], [m.c[r] for r in m.grade[c.id][1]])
             )
             if m.w[c.id]:
                 st[c.id] = m.w[c.id]
@@ -162,35 +164,51 @@ class Model:
                         users[n].append(o)
         time = lambda n: min(first[n], known[n])
 
-        def late(cid):
-            return max(
-                max(time(act[r.report if m.label(r)[2] else r.run]), time(r.report or r.run))
-                if r.run
-                else tested(r)
-                for r in live[cid]
-            )
-
         standing = [c for c in cs if st.get(c.id) == "stands"]
         undone = {r.parents[0] for r in cs if r.kind == "retract" and m.honoured(r)}
-        resolve = max(
-            (
-                c
-                for c in cs
-                if c.kind == "resolve"
-                and m.c[c.parents[0]].states
-                and not m.revoked(c)
-                and not m.voided(c)
-                and c.id not in undone
-            ),
-            key=lambda c: (c.at, c.id),
-            default=None,
-        )
+        resolves = [
+            c
+            for c in cs
+            if c.kind == "resolve"
+            and m.c[c.parents[0]].states
+            and not m.revoked(c)
+            and not m.voided(c)
+            and c.id not in undone
+        ]
+        resolve = max(resolves, key=lambda c: (c.at, c.id), default=None)
+
+        def is_open(c):
+            tags = bytes(4), digest(m.origin(c))[:4]
+            listed = lambda at: any(t in tags and a <= at <= b for r in resolves for t, a, b in r.seen)
+            by_date = lambda t: any(t <= (r.at, False) for r in resolves if not r.seen and not r.fixed)
+            plain = {tested(r) for r in live[c.id] if not r.run}
+            plain = plain - {(0, False)} or plain
+            named = {
+                time(n)
+                for r in live[c.id]
+                if r.run
+                for n in (act[r.report if m.label(r)[2] else r.run], r.report or r.run)
+            }
+
+            def closed(t, alone):
+                at, code = t
+                if code:
+                    return by_date(t) or any(at < r.fixed for r in resolves)
+                return by_date(t) or listed(c.at) or alone and listed(at)
+
+            if plain and not closed(max(plain), len(plain) == 1):
+                return True
+            mixed = len(plain) > 1 and not all(code for _, code in plain)
+            if mixed and not by_date(max(plain)) and not listed(c.at):
+                return True
+            return not all(closed(t, True) for t in named)
+
         wit, meth, since = {}, {}, {}
         for c in standing:
             wit.setdefault(m.origin(c), c.id)
             if c.method:
                 meth.setdefault(m.origin(c), c.method)
-            if not resolve or late(c.id) > resolve.at:
+            if not resolve or is_open(c):
                 since[m.origin(c)] = c.id
         beneath = lambda cs: [
             m.c[r]
@@ -200,7 +218,7 @@ class Model:
         cited = {m.origin(r) for r in beneath(c for c in cs if c.states)}
         grounds = beneath(c for c in cs if c.kind == "derive")
         unc = {m.origin(c): (c.id, st[c.id]) for c in cs if c.states and m.origin(c) not in wit}
-        givers = [c for c in cs if c.states and not m.revoked(c)]
+        givers = [c for c in cs if c.states and not c.copy and not m.revoked(c)]
 
         def same(a, p, b, q):
             if p[1] and q[1]:
@@ -222,7 +240,7 @@ class Model:
         def most(value):
             offers, taken = defaultdict(set), {}
             for c in standing:
-                if resolve and late(c.id) > resolve.at and value(c):
+                if resolve and is_open(c) and value(c):
                     offers[m.origin(c)].add(value(c))
 
             def place(o, asked):
@@ -246,6 +264,7 @@ class Model:
                 open_nodes=most(lambda c: m.enr[c.enrolment].node),
                 open_methods=most(lambda c: c.method),
                 count=len(wit),
+                copies=len({m.origin(c) for c in cs if st.get(c.id) == "copied"} - set(wit)),
                 open_count=len(since),
                 nodes=len({m.enr[m.c[i].enrolment].node for i in wit.values()}),
                 methods=len(set(meth.values())),
