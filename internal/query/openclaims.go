@@ -10,8 +10,8 @@ import (
 // MostSightings is how many open claims a pager remembers a finding by.
 const MostSightings = 8
 
-// Sightings says which claims keep a finding open, and what has become of those that did earlier.
-type Sightings struct {
+// OpenClaims says which claims keep a finding open, and what has become of those that did earlier.
+type OpenClaims struct {
 	// Latest is up to MostSightings open claims, the last accepted first.
 	Latest []claim.ID
 	// Open counts the earlier ones that are still open, and Closed those that stand but that a resolve has closed.
@@ -19,8 +19,8 @@ type Sightings struct {
 	Open, Closed int
 }
 
-// SightingsOf returns those of a finding that is described or, if joined, of its group.
-func (v *View) SightingsOf(f *Finding, s *Stage, joined bool, earlier []claim.ID) (found Sightings, err error) {
+// OpenClaimsOf returns those of a finding that is described or, if joined, of its group.
+func (v *View) OpenClaimsOf(f *Finding, s *Stage, joined bool, earlier []claim.ID) (found OpenClaims, err error) {
 	var known, latest []uint64
 	for i := range earlier {
 		seq, held, err := v.SeqOf(&earlier[i])
