@@ -81,7 +81,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Importers, agents and the page
 
-- [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md)
+- [A pager reports the present](design/a-pager-reports-the-present.md)
+- [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md) (superseded)
 - [An unchanged file is the same requests](design/an-unchanged-file-is-one-request.md)
 - [Attachments](design/attachments.md)
 - [Naming crashes in C, C++, Rust and Go, and naming their runs](design/crash-logs-of-four-languages.md) (superseded)
@@ -159,9 +160,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Ephemeral nodes: the lab is its permanent ones (bug 1021)](design/ephemeral-nodes.md)
 - [Every change up to 0.3.0](design/every-change-up-to-0.3.0.md)
 - [Feature levels, and keeping old releases out](design/feature-levels.md)
-- [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md)
+- [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md) (superseded)
 - [How a backup tells a lost claim from an expired one](design/lost-or-expired.md)
-- [A pager that can be killed and moved](design/paging.md)
+- [A pager that can be killed and moved](design/paging.md) (superseded)
 - [Pending claims in a backup](design/pending-claims-in-a-backup.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
@@ -224,7 +225,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [A drop is one durable fact](design/a-drop-is-one-fact.md)
 - [A smaller index](design/a-smaller-index.md) (superseded)
 - [An index of 119 bytes a claim](design/an-index-of-119-bytes.md)
-- [The node's record of when it accepted claims](design/arrivals.md)
+- [The node's record of when it accepted claims](design/arrivals.md) (superseded)
 - [Making ingest cheap](design/cheap-ingest.md)
 - [Reads on a store far larger than memory](design/cold-reads.md)
 - [A compressed log](design/compressed-log.md) (superseded)
