@@ -23,7 +23,7 @@ func TestABackupHasThePendingClaimsOfEveryNode(t *testing.T) {
 		Pending     int
 		UnreadPools []string `json:"unread_pools"`
 	}) {
-		must(t, json.Unmarshal(l.MustRun(l.Nodes[0].As(0), "backup", folder, "--json"), &added))
+		must(t, json.Unmarshal(l.MustRun(l.Nodes[0].As(0), "backup", folder, "--json", "--stale"), &added))
 		return added
 	}
 	agentOf(t, l, 0, 0).observeMany("accepted", 3)
@@ -38,12 +38,12 @@ func TestABackupHasThePendingClaimsOfEveryNode(t *testing.T) {
 	same(t, "pending claims saved", added.Pending, len(pending))
 	same(t, "pools that were not read", len(added.UnreadPools), 0)
 
-	l.Kill(3, 4)
-	same(t, "pools that were not read with two nodes down", len(backUp().UnreadPools), 2)
+	l.Kill(1, 2, 3, 4)
+	same(t, "pools that were not read with the others down", len(backUp().UnreadPools), 4)
 	l.MustRun(l.Nodes[0].As(0), "backup", folder, "--forget-older-than", "0s")
 	l.MustRun(l.Nodes[0].As(0), "backup", folder, "--check")
 
-	l.Kill(0, 1, 2)
+	l.Kill(0)
 	for node := range l.Nodes {
 		l.Wipe(node)
 	}

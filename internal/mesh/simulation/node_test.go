@@ -21,6 +21,9 @@ import (
 
 // node is one machine of the lab: the driver of a protocol.Machine, and a disk that outlives it.
 type node struct {
+	// refilledAt is what its manifest says once its disk is trusted.
+	refilledAt uint64
+
 	w     *world
 	rank  int
 	key   *identity.NodeKey
@@ -130,6 +133,7 @@ func (n *node) startAssuming(ready bool) {
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
 		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer, Cores: n.cores(), Holds: n.savedHolds(),
+		RefilledAt:  n.savedRefill,
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
