@@ -20,6 +20,7 @@ type request struct {
 	Finding    *string           `json:"finding"`
 	Run        *string           `json:"run"`
 	Report     string            `json:"report"`
+	Copy       bool              `json:"copy"`
 	Key        string            `json:"key"`
 	Line       string            `json:"line"`
 	Method     string            `json:"method"`
@@ -45,8 +46,23 @@ func draftOf(data []byte, now time.Time) publish.Draft {
 		d.Finding = new(claim.FindingID)
 		*d.Finding, d.Err = parseFindingID("finding", *r.Finding)
 	}
-	d.Dated, d.Timing, d.ReportName = r.At != nil, r.timing, r.Report
+	d.Dated, d.Timing = r.At != nil, r.timing
 	return d
+}
+
+// CheckRequest refuses a request that any node would, whatever it holds.
+func CheckRequest(data []byte, now time.Time) error {
+	d := draftOf(data, now)
+	if d.Err == nil && d.Finding != nil && d.Kind == claim.Resolve { // what the finding would give has a stand-in
+		d.Parents = []claim.ID{claim.MakeID(1, *d.Finding)}
+	} else if d.Err == nil && d.Finding != nil {
+		d.Subject, d.Verdict = "subject", "verdict"
+	}
+	if d.Err == nil {
+		d.ByOwnTime = d.Kind == claim.Retract
+		_, _, d.Err = claim.Seal(d.Claim, nil)
+	}
+	return d.Err
 }
 
 // parse reads JSON into r, and turns it into an unsigned claim. It checks what
@@ -66,7 +82,7 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 	}
 	c.Subject, c.Verdict, c.Body, c.Run = orEmpty(r.Subject), orEmpty(r.Verdict), orEmpty(r.Body), orEmpty(r.Run)
 	c.Report, c.Key, c.Line = claim.DigestOf(r.Report), claim.DigestOf(r.Key), claim.DigestOf(r.Line)
-	c.Method = r.Method
+	c.Method, c.Copy = r.Method, r.Copy
 	c.SameAs = orEmpty(r.SameAs)
 	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
 		return c, err

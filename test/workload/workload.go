@@ -31,6 +31,8 @@ type Config struct {
 	Withdrawals bool
 	// Resolves adds resolves and their retractions, and watches and a list that go by the open count. It needs Withdrawals.
 	Resolves bool
+	// Copies has some observations say that somebody else saw them. It needs Withdrawals, and feature level 5.
+	Copies bool
 	// Void, if set, is called every few seconds to void what an agent signed from since until before.
 	Void func(ctx context.Context, through httpapi.Client, agent string, since, before history.Time) error
 	// Bursts makes publishes come at four times their mean rate for seconds at a time, and gives bodies a long tail.
