@@ -122,11 +122,27 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims bool
 	for _, w := range report.Witnesses {
 		terminal.Printf(out, "witness  %s  %s", w.ID, w.Origin)
 	}
+	printSigned(out, report.Signed)
 	terminal.Printf(out, "%s", report.Caveat)
 	for _, c := range report.Claims {
 		printProofClaim(out, c)
 	}
 	return nil
+}
+
+func printSigned(out io.Writer, s *proof.Signed) {
+	if s == nil {
+		terminal.Printf(out, "signed   by no node")
+		return
+	}
+	synced := "never in sync"
+	if s.SyncedAt != nil {
+		synced = "as of " + timeText(*s.SyncedAt)
+	}
+	if s.Stale {
+		synced += ", while it was catching up"
+	}
+	terminal.Printf(out, "signed   by %s, for %s, covering %d of %s, %s", s.Node, s.Agent, s.Connected, terminal.Plural(s.Roster, "node"), synced)
 }
 
 func printProofClaim(out io.Writer, c proof.Claim) {

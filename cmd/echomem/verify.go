@@ -24,7 +24,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Recheck a stopped node, or the proof of a finding",
 		Long: "Recheck a stopped node's hashes, signatures, ancestors and counts. The exit code is 0 if it is sound.\n\n" +
 			"With FILE, check a proof from `echomem export --finding` against a lab's key, and count\n" +
-			"its finding. That needs no node. It cannot prove that no retraction exists.",
+			"its finding. That needs no node. It names the node that signed the proof, and how\n" +
+			"much of the lab that covered.",
 		Args:              arguments(0, 1),
 		ValidArgsFunction: completeFiles,
 		RunE: func(cmd *cobra.Command, args []string) error {

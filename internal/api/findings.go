@@ -44,6 +44,7 @@ func (s *server) routeFindings() {
 	read(s, "list-findings", "/v1/findings", "List or search findings", s.listFindingsInTurn)
 	read(s, "list-standing", "/v1/standing", "List the findings that stood at a threshold on this node at a past time", inTurn(s, s.listStanding))
 	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", lookupOnDisk(s, s.getFinding))
+	read(s, "attest-finding", "/v1/findings/{id}/attestation", "Sign a finding's count with the hash of its proof", lookupOnDisk(s, s.attest))
 	read(s, "list-evidence", "/v1/findings/{id}/evidence", "List the evidence that a finding's claims gave", inTurn(s, s.listEvidence))
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,4 +112,23 @@ func TestAProofShowsNothingUnrelated(t *testing.T) {
 	for _, b := range p.Blocks {
 		equal(t, "a block is unrelated", bytes.Contains(b.Payload, []byte("unrelated")), false)
 	}
+}
+
+func TestNobodyCanLeaveARetractionOutOfASignedProof(t *testing.T) {
+	n := newTestNode(t)
+	ctx, authority := t.Context(), n.lab.Authority.Public()
+	seen := n.publish(n.ann, observe("bug", "v"))
+	must(n.ann.Retract(ctx, seen.ID, "wrong"))
+	p := n.proved(seen.Finding)
+	equal(t, "the signer", must(proof.Verify(ctx, p.Encode(), authority)).Signed.Agent, "ann")
+
+	p.Blocks = p.Blocks[:1]
+	_, err := proof.Verify(ctx, p.Encode(), authority)
+	equal(t, "without the retraction it fails", err != nil, true)
+	p.Attestation = new(must(n.bob.Attest(ctx, seen.Finding, must(proof.Decode(p.Encode())).Attestation.SHA256)))
+	_, err = proof.Verify(ctx, p.Encode(), authority)
+	equal(t, "signed again, it fails for its count", strings.Contains(fmt.Sprint(err), "counts more"), true)
+	p.Attestation = nil
+	plain := must(proof.Verify(ctx, p.Encode(), authority))
+	equal(t, "with no signature, it says so", plain.Signed == nil && strings.HasPrefix(plain.Caveat, "No node has signed it"), true)
 }

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -46,4 +47,19 @@ func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim, withLevel bool)
 	})
 	slices.SortFunc(records, bytes.Compare)
 	return records
+}
+
+// AgentThatSigned returns the agent of an enrolment, if an authority has signed that, and the agent's key a message.
+func AgentThatSigned(authority sig.PublicKey, enrolment, message, signature []byte) (Agent, error) {
+	if _, err := NewRegistry(authority).Add(enrolment); err != nil {
+		return Agent{}, err
+	}
+	r, err := decodeRecord(enrolment)
+	if err != nil || r.Kind != agentEnrolment {
+		return Agent{}, errors.New("its record is no agent's enrolment")
+	}
+	if len(signature) != len(sig.Signature{}) || !r.verifier.Verify(message, sig.Signature(signature)) {
+		return Agent{}, errors.New("its signature is wrong")
+	}
+	return Agent{Name: r.Name, Node: r.Node}, nil
 }

@@ -13,12 +13,15 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/client"
 )
 
 const (
-	formatName    = "echomem-proof"
-	formatVersion = 1
-	headerFields  = 5
+	formatName = "echomem-proof"
+	// A file of plainVersion ends with its hash alone. Releases up to 0.5.0 wrote those.
+	plainVersion, signedVersion = 1, 2
+	// shortFields bounds those of the first line and the last.
+	shortFields = 16
 
 	// MaxBytes is the size of the largest file.
 	MaxBytes = 256 << 20
@@ -38,9 +41,11 @@ type Proof struct {
 	Rules   int
 	Records [][]byte      // in order of their bytes
 	Blocks  []claim.Block // in order of id
+	// Attestation is nil in a file of plainVersion. Its SHA256 is the file's.
+	Attestation *client.Attestation
 }
 
-// line is the header, a block, or the checksum that ends the file.
+// line is the header, a block, or the checksum that ends a file of plainVersion.
 type line struct {
 	Format    string          `json:"format,omitempty"`
 	Version   int             `json:"version,omitempty"`
@@ -54,15 +59,32 @@ type line struct {
 
 // Encode returns the proof's one spelling, as JSON Lines.
 func (p Proof) Encode() []byte {
-	var file bytes.Buffer
-	write := func(l line) { _ = json.NewEncoder(&file).Encode(l) } // neither a line nor a buffer can fail
-	write(line{Format: formatName, Version: formatVersion, Finding: p.Finding, Rules: p.Rules, Records: p.Records})
-	for _, b := range p.Blocks {
-		write(line{Payload: b.Payload, Signature: b.Signature[:]})
+	if p.Attestation == nil {
+		body := p.body(plainVersion)
+		return appendLine(body, line{SHA256: sumOf(body)})
 	}
-	sum := sha256.Sum256(file.Bytes())
-	write(line{SHA256: hex.EncodeToString(sum[:])})
-	return file.Bytes()
+	body, last := p.body(signedVersion), *p.Attestation
+	last.SHA256 = sumOf(body)
+	return appendLine(body, last)
+}
+
+// body returns all but the last line.
+func (p Proof) body(version int) []byte {
+	file := appendLine(nil, line{Format: formatName, Version: version, Finding: p.Finding, Rules: p.Rules, Records: p.Records})
+	for _, b := range p.Blocks {
+		file = appendLine(file, line{Payload: b.Payload, Signature: b.Signature[:]})
+	}
+	return file
+}
+
+func appendLine(file []byte, value any) []byte {
+	text, _ := json.Marshal(value) // one that fails leaves a file that is not verified
+	return append(append(file, text...), '\n')
+}
+
+func sumOf(body []byte) string {
+	sum := sha256.Sum256(body)
+	return hex.EncodeToString(sum[:])
 }
 
 // Decode reads a file, which must be byte for byte what Encode gives. It checks no signature.
@@ -71,7 +93,7 @@ func Decode(file []byte) (Proof, error) {
 		return Proof{}, errTooLarge
 	}
 	// Each record and block has a signature, so a proof's values are long. Short ones would take many times their size to decode.
-	if bytes.Count(file, []byte(",")) > len(file)/len(sig.Signature{})+headerFields {
+	if bytes.Count(file, []byte(",")) > len(file)/len(sig.Signature{})+shortFields {
 		return Proof{}, errNoProof
 	}
 	text, marked := bytes.CutPrefix(file, []byte("\ufeff"))
@@ -80,8 +102,8 @@ func Decode(file []byte) (Proof, error) {
 	switch err := lines.Decode(&header); {
 	case header.Format != formatName:
 		return Proof{}, errNoProof
-	case header.Version != formatVersion:
-		return Proof{}, fmt.Errorf("it has format version %d, and this release reads version %d", header.Version, formatVersion)
+	case header.Version != plainVersion && header.Version != signedVersion:
+		return Proof{}, fmt.Errorf("it has format version %d, and this release reads up to %d", header.Version, signedVersion)
 	case marked || bytes.Contains(text, []byte("\r\n")):
 		return Proof{}, errResaved
 	case err != nil:
@@ -90,10 +112,16 @@ func Decode(file []byte) (Proof, error) {
 	p := Proof{Finding: header.Finding, Rules: header.Rules, Records: header.Records}
 	for {
 		var l line
-		if lines.Decode(&l) != nil || len(l.Signature) != len(sig.Signature{}) {
+		if lines.Decode(&l) != nil || l.SHA256 != "" || len(l.Signature) != len(sig.Signature{}) {
 			break
 		}
 		p.Blocks = append(p.Blocks, claim.Block{Payload: l.Payload, Signature: sig.Signature(l.Signature)})
+	}
+	if header.Version == signedVersion {
+		lastLine := file[bytes.LastIndexByte(file[:len(file)-1], '\n')+1:]
+		if json.Unmarshal(lastLine, &p.Attestation) != nil {
+			return Proof{}, errAltered
+		}
 	}
 	if !bytes.Equal(p.Encode(), file) {
 		return Proof{}, errAltered

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 )
 
@@ -37,7 +40,49 @@ func sample(t testing.TB) (Proof, *identitytest.Lab) {
 
 func TestAnyAlteredByteFails(t *testing.T) {
 	p, lab := sample(t)
-	file := p.Encode()
+	wantAlteredToFail(t, p.Encode(), lab)
+	p.Attestation = attestation(p, lab.AddAgent("sender", "n1"), 1)
+	wantAlteredToFail(t, p.Encode(), lab)
+}
+
+func attestation(p Proof, key *identity.AgentKey, count int) *client.Attestation {
+	view := client.View{Connected: 2, Roster: 3, SyncedAt: new(time.UnixMicro(1_700_000_000_123_456).UTC())}
+	a := client.Attestation{SHA256: sumOf(p.body(signedVersion)), Finding: p.Finding.String(), Count: count, OpenCount: count, View: view, Enrolment: key.Record()}
+	signature := key.Key.Sign(a.SignedMessage())
+	a.Signature = signature[:]
+	return &a
+}
+
+func TestOnlyTheLabsWordOnThisFileAndCountPasses(t *testing.T) {
+	p, lab := sample(t)
+	key, other, shorter := lab.AddAgent("sender", "n1"), p, p
+	other.Finding, shorter.Blocks = claim.FindingOf("bug", "fixed", ""), p.Blocks[:1]
+	forOther := attestation(p, key, 1)
+	forOther.Finding = other.Finding.String()
+	signature := key.Key.Sign(forOther.SignedMessage())
+	forOther.Signature = signature[:]
+	for what, a := range map[string]*client.Attestation{
+		"a lower count":     attestation(p, key, 0),
+		"another file":      attestation(shorter, key, 1),
+		"another finding":   forOther,
+		"another lab's key": attestation(p, identitytest.NewLab(t).AddAgent("sender", "n1"), 1),
+	} {
+		p.Attestation = a
+		if _, err := Verify(t.Context(), p.Encode(), lab.Authority.Public()); err == nil {
+			t.Errorf("it passes with %s", what)
+		}
+	}
+	p.Attestation = attestation(p, key, 2)
+	report, err := Verify(t.Context(), p.Encode(), lab.Authority.Public())
+	if s := report.Signed; err != nil || s.Node != "n1" || s.Agent != "sender" || s.Connected != 2 || s.Roster != 3 || report.Count != 1 {
+		t.Errorf("it gives %+v, signed by %+v: %v", report, s, err)
+	}
+}
+
+func wantAlteredToFail(t *testing.T, file []byte, lab *identitytest.Lab) {
+	if _, err := Verify(t.Context(), file, lab.Authority.Public()); err != nil {
+		t.Fatal(err)
+	}
 	for i := range file {
 		altered := [][]byte{file[:i], slices.Concat(file[:i], file[i+1:]), slices.Concat(file[:i+1], []byte(" "), file[i+1:])}
 		for bit := range 8 {
@@ -58,11 +103,11 @@ func TestANewChecksumHidesNoForgery(t *testing.T) {
 			t.Errorf("it passes with %s", what)
 		}
 	}
-	fails("another finding", Proof{claim.FindingOf("bug", "fixed", ""), p.Rules, p.Records, p.Blocks})
-	fails("no enrolment", Proof{p.Finding, p.Rules, nil, p.Blocks})
-	fails("a record twice", Proof{p.Finding, p.Rules, slices.Repeat(p.Records, 2), p.Blocks})
-	fails("a block twice", Proof{p.Finding, p.Rules, p.Records, slices.Repeat(p.Blocks[:1], 2)})
-	fails("no parent", Proof{p.Finding, p.Rules, p.Records, p.Blocks[1:]})
+	fails("another finding", Proof{claim.FindingOf("bug", "fixed", ""), p.Rules, p.Records, p.Blocks, nil})
+	fails("no enrolment", Proof{p.Finding, p.Rules, nil, p.Blocks, nil})
+	fails("a record twice", Proof{p.Finding, p.Rules, slices.Repeat(p.Records, 2), p.Blocks, nil})
+	fails("a block twice", Proof{p.Finding, p.Rules, p.Records, slices.Repeat(p.Blocks[:1], 2), nil})
+	fails("no parent", Proof{p.Finding, p.Rules, p.Records, p.Blocks[1:], nil})
 	fails("nothing", Proof{Finding: p.Finding})
 	for _, signed := range [][]byte{p.Records[0], p.Blocks[1].Payload, p.Blocks[1].Signature[:]} {
 		for i := 0; i < len(signed); i += 7 {
@@ -86,6 +131,7 @@ func FuzzDecode(f *testing.F) {
 	p, _ := sample(f)
 	f.Add(p.Encode())
 	f.Add(Proof{}.Encode())
+	f.Add(Proof{Attestation: new(client.Attestation)}.Encode())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if p, err := Decode(file); err == nil && !bytes.Equal(p.Encode(), file) {
 			t.Fatal("a proof has two spellings")

@@ -14,8 +14,12 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 )
 
-// Caveat is what no proof can show.
-const Caveat = "It cannot prove that no retraction exists: a retraction, void, revocation, resolve, earlier report of a run or upgrade of the lab may have been left out, or made since."
+// What a proof cannot show, with a node's signature and without.
+const (
+	signedCaveat = "It cannot prove that no retraction exists: one may have been made since, or on a node that the signer did not cover."
+	plainCaveat  = "No node has signed it, so it cannot prove that no retraction exists: a retraction, void, revocation, resolve, earlier report of a run or upgrade of the lab " +
+		"may have been left out, or made since. Only releases up to 0.5.0 write such a proof, so ask for a signed one."
+)
 
 // Report is what a sound proof shows. All of it is worked out from signed bytes.
 type Report struct {
@@ -31,6 +35,7 @@ type Report struct {
 	Blocks    int              `json:"blocks"`
 	Records   int              `json:"records"`
 	Authority string           `json:"authority"`
+	Signed    *Signed          `json:"signed"`
 	Caveat    string           `json:"caveat"`
 	// Claims has one for each block.
 	Claims []Claim `json:"-"`
@@ -84,7 +89,7 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 		report = Report{
 			Finding: f.ID.String(), Subject: f.Subject, SameAs: f.SameAs, Verdict: f.Verdict, Body: f.Body,
 			Count: f.Count, OpenCount: f.OpenCount, Nodes: f.Nodes, Witnesses: []client.Witness{},
-			Blocks: len(p.Blocks), Records: len(p.Records), Authority: hex.EncodeToString(authority[:]), Caveat: Caveat,
+			Blocks: len(p.Blocks), Records: len(p.Records), Authority: hex.EncodeToString(authority[:]), Caveat: plainCaveat,
 			Claims: contents(claims, registry),
 		}
 		for _, w := range witnesses {
@@ -92,5 +97,8 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 		}
 		return nil
 	})
+	if err == nil && p.Attestation != nil {
+		err = report.takeAttestation(p.Attestation, authority)
+	}
 	return report, err
 }
