@@ -1,5 +1,7 @@
 # A proof that a vendor can check with no node
 
+> Superseded in part by [The node signs a proof](a-signed-proof.md).
+
 ## The problem
 
 No command checked a block outside a node, and the keys came only among all of the lab's records, with every name and address.

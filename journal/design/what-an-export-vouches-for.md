@@ -26,6 +26,8 @@ A machine that survived a lost lab had a guess of the same kind. It [handed over
 ## The design
 
 A node notes in both manifests when it was trusted again after a loss, unless the disk before had been drained. Its health report carries that time, so it travels with the watermark that makes the node count as connected.
+At first the report was made a moment after that heartbeat, and one export in about 40 left out a refilled node. We blamed pulls, which bring watermarks and no reports, and had them carry recent refills.
+The simulation showed otherwise. In a lab of six, a node counted a refilled peer that it knew nothing of on 55 seeds of 60. With the report made as the heartbeat is, it did so on none, with or without the change to pulls, which was taken out.
 The header has those times, and the coverage of the reply that brought the blocks. A node that has lost claims and met no sound disk still refuses, and no file is replaced by one that lacks its claims.
 
 `salvage` opens the store on an overlay, as `verify` does, asks which claims the lab lacks, and imports those. They arrive as a returning node's would, so reads go on and no operator's token is needed.
