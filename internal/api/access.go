@@ -48,7 +48,9 @@ var access = map[string]callers{
 	"GET /v1/findings/{id}":             readers,
 	"GET /v1/findings/{id}/evidence":    readers,
 	"GET /v1/findings/{id}/explain":     readers,
+	"GET /v1/findings/{id}/standing":    readers,
 	"GET /v1/founding":                  readers,
+	"GET /v1/group":                     readers,
 	"GET /v1/ids":                       readers,
 	"GET /v1/preview/retain":            readers,
 	"GET /v1/preview/revoke":            readers,
@@ -56,7 +58,6 @@ var access = map[string]callers{
 	"GET /v1/findings/{id}/attestation": readers,
 	"GET /v1/records":                   readers,
 	"GET /v1/roster":                    readers,
-	"GET /v1/standing":                  readers,
 	"GET /v1/status":                    readers,
 	"GET /v1/watch":                     readers,
 
