@@ -27,7 +27,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Claims and records
 
-- [A proof that a vendor can check with no node](design/a-proof-for-a-vendor.md)
+- [A proof that a vendor can check with no node](design/a-proof-for-a-vendor.md) (superseded)
 - [The block format](design/block-format.md)
 - [A default time that follows a retraction](design/default-time.md)
 - [Who belongs to the lab](design/identity.md)
@@ -82,6 +82,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Importers, agents and the page
 
 - [A pager reports the present](design/a-pager-reports-the-present.md)
+- [The node signs a proof](design/a-signed-proof.md)
 - [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md) (superseded)
 - [An unchanged file is the same requests](design/an-unchanged-file-is-one-request.md)
 - [Attachments](design/attachments.md)
