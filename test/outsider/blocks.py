@@ -92,7 +92,7 @@ def id_of(request: Json, signer: Signer, after: int = 0, seen: bytes = b"") -> s
     at = micros(q.get("at") or q["default_at"])
     newest = [b"", digest(q.get("key", "")), q.get("method", ""), q.get("same_as", "")]
     built = micros(q.get("built_at"))
-    fixed = at if q["kind"] == "resolve" and "at" in q else 0
+    fixed = at if q["kind"] == "resolve" and "default_at" not in q else 0
     if q["kind"] == "resolve":
         version = 8
     elif any(newest) or built or q["kind"] == "retract":

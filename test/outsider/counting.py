@@ -183,7 +183,7 @@ class Reckoning:
                     if r.run:
                         users[r.run].add(c.origin)
         resolves = [c for c in members if c.kind == "resolve" and c not in self.withdrawn]
-        fixed = max((c.at for c in resolves if "at" in c.request), default=0)
+        fixed = max((c.at for c in resolves if "default_at" not in c.request), default=0)
         listed = {first for c in resolves for _, first, _ in struct.iter_unpack(">IQQ", c.seen)}
 
         def is_open(c: Claim) -> bool:

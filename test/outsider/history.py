@@ -110,7 +110,7 @@ class History:
                 for at, after, seen in {(micros(result["at"]), 0, b"")} if unread else tried:
                     if at != given and not (movable and (at - given) % 10**6 == 0):
                         continue
-                    dated = q if at == given else q | {"default_at": stamp(at / 1e6)}
+                    dated = q if at == given else q | {"at": stamp(at / 1e6)}
                     claim_id = result["id"] if unread else id_of(dated, signer, after, seen)
                     c = self.claims.setdefault(claim_id, Claim(claim_id, dated, signer, after, family))
                     c.seen = seen
