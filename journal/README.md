@@ -28,6 +28,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Claims and records
 
 - [A proof that a vendor can check with no node](design/a-proof-for-a-vendor.md) (superseded)
+- [A reading of a clock is an interval](design/a-reading-is-an-interval.md)
+- [A void names claims](design/a-void-names-claims.md)
 - [The block format](design/block-format.md)
 - [A default time that follows a retraction](design/default-time.md)
 - [Who belongs to the lab](design/identity.md)
