@@ -113,7 +113,7 @@ func TestABackdatedClaimStaysForTheFolderThatTheLabWasRestoredFrom(t *testing.T)
 // The node of the last release has a new disk, and so does not know which claims the folder lacks.
 func TestANodeOfTheLastReleaseLeadsNoDropThatWaitsForABackup(t *testing.T) {
 	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.BinaryOf(t, lab.LastRelease)})
+	l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.ReleasedBinary(t)})
 	folder := filepath.Join(l.Dir, "backups")
 	unsaved := backUpBeforeABackdatedClaim(t, l, folder)
 	replaceDisks(l, 2)

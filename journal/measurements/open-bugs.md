@@ -11,12 +11,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [145](../bugs/145-split-lost-both-witnesses.md) | In an uneven split that outlasts `--at-least` and the grace, the majority drops its lone witness, so a confirmed exploit is never counted. | [145](../../test/open/145-an-uneven-split-drops-a-witness.py) |
 | Loss | [1022](../bugs/1022-without-zones-a-lost-site-takes-its-201s.md) | Without zones, which is the default, a site that is cut off goes on giving 201 with both copies inside it, and loses them all if it is destroyed (3,130 in 10 s on 0.3.0). | [1022](../../test/open/1022-without-zones-a-lost-site-takes-its-201s.py) |
 | Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of a 201 there, and the claim goes with that zone. | [1470](../../test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py) |
-| Loss | [4210b](../bugs/4210-a-retired-survivor-of-a-lost-lab-never-hands-over.md) | A retired survivor of a lost lab hands over only after a rekey, if it knows no founder, a founder took its name, or the survivors are most of the old lab. | [4210b](../../test/open/4210b-a-survivor-that-knows-no-founder-never-hands-over.py) |
-| Loss | [K6b](../bugs/K6-an-export-after-two-disks-are-lost.md) | After two machines of three lose their stores and their manifests, an export to a new name succeeds without a claim that only they held. | [K6b](../../test/open/K6b-an-export-succeeds-after-two-machines-are-lost.py) |
-| Loss | [K7b](../bugs/K7-a-backdated-claim-misses-every-backup.md) | A backdated claim expires between two backups if every node's disk is replaced meanwhile. | [K7b](../../test/open/K7b-a-backdated-claim-is-missed-once-every-disk-is-replaced.py) |
-| Loss | [6023](../bugs/6023-a-power-cut-takes-the-list-of-stored-claims.md) | A power cut takes the list of stored claims, so an export passes without a claim that got 201 | [6023](../../test/open/6023-a-power-cut-takes-the-list-of-stored-claims.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
-| Hole | [1522c](../bugs/1522-expired-text-stays-in-a-dictionary.md) | Text that several claims shared stays in a backup folder's dictionary after they have expired and their snapshot is forgotten. | [1522c](../../test/open/1522c-forgetting-leaves-expired-text-in-a-backup-folder.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
 | Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
 | Wrong answer | [4190](../bugs/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md) | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
@@ -71,10 +66,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [6182](../bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md) | A follower that is killed in the middle of a batch stops with 410, if a claim that it printed then expires before it is back. | [6182](../../test/open/6182-a-killed-follower-stops-for-a-claim-that-it-printed.py) |
 | Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
-| Hang or refusal | [6024](../bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md) | Exports fail after a restore through an old node, if the upgraded one was down for it | [6024](../../test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
-| Hang or refusal | [6052](../bugs/6052-the-noted-claim-that-was-given-up-stops-exports.md) | After a restore in mid-upgrade, a wipe still makes every export fail, if the node has stored nothing since. | [6052](../../test/open/6052-the-noted-claim-that-was-given-up-stops-exports.py) |
-| Hang or refusal | [6053](../bugs/6053-the-noted-claim-that-expired-passes-for-lost.md) | In mid-upgrade, a wiped node still takes an expired claim for lost, if it has stored nothing since. | [6053](../../test/open/6053-the-noted-claim-that-expired-passes-for-lost.py) |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
