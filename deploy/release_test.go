@@ -51,6 +51,7 @@ var buildRelease = sync.OnceValues(func() ([]byte, error) {
 // archive builds the release, once, and returns this machine's archive.
 func archive(t *testing.T) string {
 	t.Helper()
+	lengthy.Test(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("releases are for Linux")
 	}

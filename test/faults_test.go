@@ -17,7 +17,7 @@ import (
 
 func TestCrashes(t *testing.T) {
 	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: sized(5, 12)})
+	l := lab.Up(t, lab.Plan{Nodes: sized(5, 12), Quick: true})
 	run := record(t, l)
 	l.Inflict(*seed, *rounds, lab.Crashes)
 	run.check("publish unknown", "level")

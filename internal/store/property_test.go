@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 var (
@@ -19,6 +20,9 @@ var (
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			if seed >= *firstSeed+2 {
+				lengthy.Test(t)
+			}
 			t.Parallel()
 			test(t, seed)
 		})

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder in which to save pictures of the page")
@@ -23,6 +25,7 @@ type tab struct {
 }
 
 func findBrowser(t testing.TB) string {
+	lengthy.Test(t)
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		if path, err := exec.LookPath(name); err == nil {
 			return path

@@ -20,6 +20,7 @@ import (
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lengthy"
 	"tallowreach.example/echomem/test/workload"
 )
 
@@ -43,6 +44,8 @@ type Plan struct {
 	// RenewPolicy has the policy of retention signed afresh before each fault. That brings
 	// a cut, where a large store would otherwise wait until a quarter of it is due.
 	RenewPolicy bool
+	// Quick keeps the test in a plain `go test`. Any other lab of several nodes makes its test a lengthy one.
+	Quick bool
 }
 
 // Lab is a cluster that a test owns. Its methods belong to the test's goroutine.
@@ -68,6 +71,9 @@ type Lab struct {
 // New runs `cluster init` and starts nothing.
 func New(t testing.TB, plan Plan) *Lab {
 	t.Helper()
+	if plan.Nodes > 1 && !plan.Quick {
+		lengthy.Test(t)
+	}
 	if plan.Binary == "" {
 		plan.Binary = Binary(t)
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/test/history"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // outsideVariable names the network namespace that an isolated test was started from.
@@ -22,7 +23,7 @@ const outsideVariable = "ECHOMEM_TEST_OUTSIDE"
 
 // Isolate runs body in a new process with network and mount namespaces of its
 // own, so that its packet filters and mounts touch nothing else. Without the
-// privileges for that, or the tools, the test is skipped.
+// privileges for that, or the tools, the test is skipped. It is a lengthy one.
 func Isolate(t testing.TB, body func()) {
 	if os.Getenv(outsideVariable) != "" {
 		mustBeIsolated(t)
@@ -30,6 +31,7 @@ func Isolate(t testing.TB, body func()) {
 		body()
 		return
 	}
+	lengthy.Test(t)
 	for _, tool := range []string{"nft", "ip"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("needs nftables and iproute2, and root: %v", err)

@@ -4,15 +4,25 @@ package lengthy
 import (
 	"flag"
 	"os"
+	"strings"
 	"testing"
 )
 
-// Test skips t, unless ECHOMEM_LENGTHY is set, as it is in CI, or a -run pattern has asked for t.
+// Test skips the rest of t in a plain run. It goes on if ECHOMEM_LENGTHY is set, as it is in CI, or if the command
+// asks for something in particular: by a -run pattern, or by a flag of the tests' own, such as -seed.
 func Test(t testing.TB) {
 	t.Helper()
-	_, isTest := t.(*testing.T)
-	wanted := os.Getenv("ECHOMEM_LENGTHY") != "" || flag.Lookup("test.run").Value.String() != ""
-	if isTest && !wanted {
+	if _, isTest := t.(*testing.T); isTest && plainRun() {
 		t.Skip("lengthy: runs by name, or with ECHOMEM_LENGTHY=1")
 	}
+}
+
+func plainRun() bool {
+	plain := os.Getenv("ECHOMEM_LENGTHY") == ""
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "test.run" || !strings.HasPrefix(f.Name, "test.") {
+			plain = false
+		}
+	})
+	return plain
 }
