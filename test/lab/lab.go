@@ -167,7 +167,7 @@ func (l *Lab) Command(as httpapi.Client, args ...string) *exec.Cmd {
 
 func (l *Lab) command(ctx context.Context, as httpapi.Client, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, l.Binary, args...)
-	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token)
+	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token, "ECHOMEM_IMPORT_AS=mine")
 	return cmd
 }
 
@@ -188,6 +188,15 @@ func (l *Lab) output(as httpapi.Client, args ...string) ([]byte, error) {
 		return nil, fmt.Errorf("echomem %s: %w\n%s%s", strings.Join(args, " "), err, out, stderr.String())
 	}
 	return out, nil
+}
+
+// MustImport runs `import`, which has to succeed, or else to say only that the lab holds the very same report.
+func (l *Lab) MustImport(as httpapi.Client, args ...string) {
+	l.t.Helper()
+	out, err := l.Command(as, append([]string{"import"}, args...)...).CombinedOutput()
+	if err != nil && !strings.Contains(string(out), "added nothing, as named above") {
+		l.t.Fatalf("echomem import %s: %v\n%s", strings.Join(args, " "), err, out)
+	}
 }
 
 // verifiedAtOnce is small, since `verify` uses several cores itself.
