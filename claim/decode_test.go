@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // libraryDecode is the definition that Decode must equal: a payload is whatever
@@ -67,6 +69,7 @@ func agreesWithLibrary(t *testing.T, payload []byte) (valid bool) {
 }
 
 func TestDecodeEqualsTheLibrary(t *testing.T) {
+	lengthy.Test(t)
 	rng := rand.New(rand.NewPCG(1, 1))
 	verdicts := map[bool]int{}
 	for _, c := range append(vectorClaims(t), Claim{Kind: Observe, At: 7, After: 300, Subject: "s", Verdict: "v"}) {

@@ -1352,6 +1352,8 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [6200. A crash brought back what a node had owed](bugs/6200-a-crash-brings-back-what-a-node-owed.md)
 - [6201. A test assumed that a pending claim has at most two holders](bugs/6201-a-test-assumed-few-holders.md)
 - [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
+- [7105. A stalled log froze a node, and a closed one killed it](bugs/7105-a-stalled-log-froze-a-node.md)
+- [7106. A refilling node fired the critical alert for a split](bugs/7106-a-refill-fired-the-alert-for-a-split.md)
 
 ### Reviews and whole-lab checks
 

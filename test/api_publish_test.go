@@ -22,7 +22,7 @@ import (
 // oneNode starts a one-node lab with five agents.
 func oneNode(t *testing.T) (*lab.Lab, []agent) {
 	t.Parallel()
-	l := lab.Up(t, lab.Plan{Nodes: 1})
+	l := lab.Up(t, lab.Plan{Nodes: 1, Quick: true})
 	return l, agentsOf(t, l, 0)
 }
 

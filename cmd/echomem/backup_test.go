@@ -24,6 +24,7 @@ import (
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/tools/backup"
 	"tallowreach.example/echomem/internal/tools/load/corpus"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // A backedUp is a lab of one node behind a proxy, and a folder of its backups.
@@ -260,6 +261,7 @@ func TestABackupCostsWhatIsNewAndChangesNoFile(t *testing.T) {
 }
 
 func TestABackupAndARestorePassAProxysLimit(t *testing.T) {
+	lengthy.Test(t)
 	b := newBackedUp(t)
 	b.follow(client.Relay, b.observe(8000, year(2021))[:1000]...)
 	b.limit.Store(32 << 10)

@@ -19,6 +19,7 @@ import (
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/tools/load"
 	"tallowreach.example/echomem/internal/tools/load/traffic"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func startLoadLab(t *testing.T) *load.Lab {
@@ -52,6 +53,7 @@ func briefLoad(t *testing.T, nodes []cluster.Node, change func(*load.Options)) *
 }
 
 func TestLoadFindsEveryShapeRight(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lab := startLoadLab(t)
 	for i, shape := range traffic.Shapes() {
@@ -122,6 +124,7 @@ func (r rewriter) Read(p []byte) (int, error) {
 }
 
 func TestLoadCatchesALyingNode(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lab := startLoadLab(t)
 	for _, lie := range []struct{ path, pattern, with, fault string }{

@@ -16,6 +16,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func inManual(t *testing.T, page, pattern string) [][]string {
@@ -30,6 +31,7 @@ func inManual(t *testing.T, page, pattern string) [][]string {
 
 // A proxy gives each refusal of the manual's table once, and then passes the publish on.
 func TestEveryClientRetriesTheRefusalsThatTheManualCallsTemporary(t *testing.T) {
+	lengthy.Test(t)
 	node := &cluster.Process{Node: startMCPLab(t, 1)[0].Node}
 	target, _ := url.Parse(node.Node.API)
 	var due atomic.Pointer[client.Problem]

@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/tools/load"
 	"tallowreach.example/echomem/internal/tools/notify"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // pagerLog is what someone who reads every report of a pager knows.
@@ -80,6 +81,7 @@ func startPager(t *testing.T, node cluster.Node, dir string) (kill func()) {
 }
 
 func TestAPagerThatIsKilledAndMovedKnowsExactlyWhatStands(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	lab, dir := startLoadLab(t), t.TempDir()
 	opts := load.Defaults()

@@ -16,6 +16,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // escaped is the longest body, which JSON makes six times longer.
@@ -66,6 +67,7 @@ func batchOf(n int, r client.Request) string {
 
 // Each call is left where it holds the most: at its flush, and then with a reply that nobody reads.
 func TestCallsThatWaitHoldNoMoreThanTheirShare(t *testing.T) {
+	lengthy.Test(t)
 	const calls, most = 200, 80 << 20
 	for _, request := range []string{
 		"POST /v1/claims", "POST /v1/claims?missing=refuse", "POST /v1/claims/batch",
@@ -124,6 +126,7 @@ func TestCallsThatWaitHoldNoMoreThanTheirShare(t *testing.T) {
 // Each kind of call is made by one agent and then by several, past what the manual allows them, and left where it holds the most.
 // The figures are the manual's, with a fifth more and 64 KiB for each call. The least shows that the calls did fill their budget.
 func TestEachBudgetBoundsOneAgentAndAllTogether(t *testing.T) {
+	lengthy.Test(t)
 	agents, batch := []string{"a", "b", "c", "d", "e", "f"}, batchOf(320, largeItem)
 	for _, c := range []struct {
 		request            string

@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/publish"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 const largeItems = 200
@@ -105,6 +106,7 @@ func TestALargeBatchMayEndWithTheParentOfItsFirstClaim(t *testing.T) {
 }
 
 func TestARetryOfALargeBatchGoesOnFromWhatIsHeld(t *testing.T) {
+	lengthy.Test(t)
 	for _, status := range []string{"stored", "pending"} {
 		withPipedNode(t, func(t *testing.T, n *pipedNode) {
 			item, items := largeItem, make([]client.Request, largeItems)

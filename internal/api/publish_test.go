@@ -15,6 +15,7 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/store"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 const plainObservation = `{"kind":"observe","subject":"s","verdict":"v"}`
@@ -292,6 +293,7 @@ func TestBatchOutline(t *testing.T) {
 }
 
 func TestABatchOfTheLargestBodies(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	n := newTestNode(t)
 	request := observe("s", "v")

@@ -10,6 +10,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // badSector is a disk that refuses to read one sector of the file that first has a path.
@@ -90,6 +91,7 @@ func mendAll(t *testing.T, fs disk.FS, records []Record) (*Log, error) {
 }
 
 func TestAnyPageOfAnyKindOfFileIsMendedWhereverThePowerIsCut(t *testing.T) {
+	lengthy.Test(t)
 	eachKindOfFile(t, func(t *testing.T, sound *disktest.FS, l *Log, records []Record) {
 		first, rng := l.segmentAt(records[0].Position), rand.New(rand.NewPCG(1, 2))
 		path, size := l.path(first), first.storedSize()

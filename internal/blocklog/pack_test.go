@@ -18,6 +18,7 @@ import (
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/pack"
 	"tallowreach.example/echomem/internal/pack/packtest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 var (
@@ -178,6 +179,7 @@ func TestACrashWhileFramesAreAppendedLosesNothingFlushed(t *testing.T) {
 }
 
 func TestADiskThatFillsAnywhereInPackingLosesNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	sound, _, records := mixedLog(t)
 	for limit, done := 0, false; !done; limit++ {

@@ -14,6 +14,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // content is the payloads that a log must hold.
@@ -66,6 +67,7 @@ func (c content) bytes() (n int64) {
 func trusted(Record) bool { return true }
 
 func TestACrashAnywhereInACollectionDropsAllOrNothing(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

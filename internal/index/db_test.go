@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func forSeeds(t *testing.T, n uint64, test func(t *testing.T, rng *rand.Rand)) {
@@ -20,6 +21,7 @@ func forSeeds(t *testing.T, n uint64, test func(t *testing.T, rng *rand.Rand)) {
 }
 
 func TestIndexEqualsMaps(t *testing.T) {
+	lengthy.Test(t)
 	forSeeds(t, 16, func(t *testing.T, rng *rand.Rand) {
 		fs := disktest.New()
 		db, live, durable := openTest(t, fs), newModel(), newModel()
@@ -117,6 +119,7 @@ func (c crash) recover(t *testing.T, rng *rand.Rand, depth int) {
 }
 
 func TestCrashAtEveryOperation(t *testing.T) {
+	lengthy.Test(t)
 	forSeeds(t, 2, func(t *testing.T, rng *rand.Rand) {
 		fs, live, durable := disktest.New(), newModel(), newModel()
 		recorder := recordCrashes(fs, rng.Uint64(), durable)

@@ -11,6 +11,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func contentOf(t *testing.T, fs disk.FS, path string) []byte {
@@ -76,6 +77,7 @@ func TestABadSectorAnywhereIsMendedAndReported(t *testing.T) {
 
 // The scrubber calls only Check, and must find what no query reads.
 func TestCheckAloneMendsAFlippedBit(t *testing.T) {
+	lengthy.Test(t)
 	forSeeds(t, 2, func(t *testing.T, rng *rand.Rand) {
 		sound, live := disktest.New(), newModel()
 		db := openTest(t, sound)

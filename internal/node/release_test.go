@@ -19,6 +19,7 @@ import (
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/tools/backup"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // release is a copy of what testdata/record-release.sh recorded of one release.
@@ -31,6 +32,7 @@ type release struct {
 func eachRelease(t *testing.T, test func(r release)) { eachRecording(t, "released", test) }
 
 func eachRecording(t *testing.T, folder string, test func(r release)) {
+	lengthy.Test(t)
 	recorded, err := filepath.Glob(filepath.Join("testdata", folder, "*"))
 	if err != nil || len(recorded) == 0 {
 		t.Fatal("no release is recorded", err)

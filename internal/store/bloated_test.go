@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func openAndReclaim(t *testing.T, o Options) *Store { return keepReclaiming(t, idle(open(t, o))) }
@@ -50,6 +51,7 @@ func TestAnIndexWithNoRoomToShrinkIsRebuiltIfThatHelps(t *testing.T) {
 }
 
 func TestAnIndexWhoseCommitFindsNoRoomIsRebuiltOnceMostOfItIsDead(t *testing.T) {
+	lengthy.Test(t)
 	const claims = 30_000
 	for dropped, rebuilt := range map[int]bool{claims - 100: true, claims / 4: false} {
 		t.Run(fmt.Sprint(dropped), func(t *testing.T) {

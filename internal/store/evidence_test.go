@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func allocatedBy(fn func()) uint64 {
@@ -59,6 +60,7 @@ func (w *world) fillWithEvidence(s *Store, each int) {
 }
 
 func TestVastEvidenceIsWeighedWithoutBeingKept(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, 1, 4)
 	s := openPlain(t, Options{Dir: t.TempDir(), Signers: w})
 	w.fillWithEvidence(s, 4200)

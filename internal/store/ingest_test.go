@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/store/pool"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func TestBadBlocksAreRefusedAndChangeNothing(t *testing.T) {
@@ -95,6 +96,7 @@ func TestThePoolRefusesPastItsBudgetsAndCanBePurged(t *testing.T) {
 }
 
 func TestAClaimIsNeverReadAsWaitingForNothing(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, 1, 4)
 	s := w.open(disktest.New())
 	root := w.observe(0, "late")

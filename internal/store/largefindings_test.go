@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // allocated counts the bytes that a function takes, which tells its work without a clock.
@@ -64,6 +65,7 @@ func TestAWatchThatIsBehindOnLargeFindingsTellsAllThatALiveOneDid(t *testing.T) 
 }
 
 func TestEachLargeFindingIsReadOnceThoughTheyDoNotAllFitInMemory(t *testing.T) {
+	lengthy.Test(t)
 	if testing.Short() {
 		t.Skip("it takes 320,000 claims")
 	}

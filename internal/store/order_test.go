@@ -12,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // pages follows a query to its end. It calls between after each page.
@@ -161,6 +162,7 @@ func TestASearchThatTakesLongerThanADeadlineComesInPages(t *testing.T) {
 }
 
 func TestAnOldSubjectsFindingsAreNotSoughtAmongAllNewerOnes(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, 1, 4)
 	for i := range 1200 {
 		w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: "notes", Body: fmt.Sprint(i), At: w.now() - uint64(i%600*700)})

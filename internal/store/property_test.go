@@ -20,7 +20,7 @@ var (
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			if seed >= *firstSeed+2 {
+			if seed > *firstSeed {
 				lengthy.Test(t)
 			}
 			t.Parallel()

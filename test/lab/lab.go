@@ -44,7 +44,7 @@ type Plan struct {
 	// RenewPolicy has the policy of retention signed afresh before each fault. That brings
 	// a cut, where a large store would otherwise wait until a quarter of it is due.
 	RenewPolicy bool
-	// Quick keeps the test in a plain `go test`. Any other lab of several nodes makes its test a lengthy one.
+	// Quick keeps the test in a plain `go test`. Any other lab makes its test a lengthy one.
 	Quick bool
 }
 
@@ -71,7 +71,7 @@ type Lab struct {
 // New runs `cluster init` and starts nothing.
 func New(t testing.TB, plan Plan) *Lab {
 	t.Helper()
-	if plan.Nodes > 1 && !plan.Quick {
+	if !plan.Quick {
 		lengthy.Test(t)
 	}
 	if plan.Binary == "" {
