@@ -4,6 +4,7 @@ package test
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"io/fs"
 	"net/http"
 	"os"
@@ -88,4 +89,30 @@ func TestANodeThatMissedTheFinalizeStartsBesideTheLastRelease(t *testing.T) {
 	l.Start(2)
 	awaitWhole(l)
 	agentOf(t, l, 2, 0).call(http.StatusOK, http.MethodGet, "/v1/findings/"+finding, nil, nil)
+}
+
+// Below level 4 a conclusion outlived the retraction of a step beneath it.
+func TestAnOlderStoreIsCountedByThePresentRulesAndItsProofByItsOwn(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 1, Binary: lab.BinaryOf(t, lab.Level3Release)})
+	a, before, after := agentOf(t, l, 0, 0), filepath.Join(l.Dir, "before"), filepath.Join(l.Dir, "after")
+	step := a.publish(derivation("step", a.publish(observation("libfoo")).ID))
+	finding := a.publish(derivation("conclusion", step.ID)).Finding
+	l.MustRun(a.Client, "retract", step.ID)
+	count := func() int { return get[httpapi.Finding](a, "/v1/findings/"+finding).Count }
+	same(t, "the older release's count", count(), 1)
+	l.MustRun(a.Client, "export", "--finding", finding, before)
+
+	l.Stop(0)
+	l.Binary = lab.Binary(t)
+	l.Start(0)
+	l.AwaitReady(0)
+	same(t, "this release's count", count(), 0)
+	l.MustRun(a.Client, "export", "--finding", finding, after)
+	authority := get[struct{ Authority string }](a, "/v1/status").Authority
+	for proof, want := range map[string]int{before: 1, after: 0} {
+		var report struct{ Count int }
+		must(t, json.Unmarshal(l.MustRun(a.Client, "verify", proof, "--trust", authority, "--json"), &report))
+		same(t, "the count of the proof from "+filepath.Base(proof), report.Count, want)
+	}
 }
