@@ -43,6 +43,7 @@ type evidenceParams struct {
 func (s *server) routeFindings() {
 	read(s, "list-findings", "/v1/findings", "List or search findings", s.listFindingsInTurn)
 	read(s, "get-finding", "/v1/findings/{id}", "Read a finding, with a witness for each origin in its count", lookupOnDisk(s, s.getFinding))
+	read(s, "attest-finding", "/v1/findings/{id}/attestation", "Sign a finding's count with the hash of its proof", lookupOnDisk(s, s.attest))
 	read(s, "get-standing", "/v1/findings/{id}/standing", "Say how a finding stands at a threshold", s.getStandingDurably)
 	read(s, "get-group", "/v1/group", "List the subjects that are joined with one", inTurn(s, s.getGroup))
 	read(s, "list-evidence", "/v1/findings/{id}/evidence", "List the evidence that a finding's claims gave", inTurn(s, s.listEvidence))
