@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/publish"
 )
 
 func fromFile(run, report string) client.Request {
@@ -67,4 +69,20 @@ func TestBuiltAtNeedsAnObservationThatIsNoEarlier(t *testing.T) {
 	equal(t, "a relay's built_at", n.publish(n.bob, passed).BuiltAt.Equal(request.BuiltAt), true)
 	passed.BuiltAt = request.BuiltAt
 	wantProblem(t, n.post("/v1/claims", toJSON(passed)), 422, "built_at")
+}
+
+func TestBelowItsLevelNoBlockOfVersion8IsImported(t *testing.T) {
+	n := newTestNode(t)
+	below := n.restartOn(disktest.New())
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(publish.Version8Level))))
+	n.publish(n.ann, observe("plain", "bad"))
+	copied := fromFile("job", "")
+	copied.Copy = true
+	n.publish(n.bob, copied)
+
+	var statuses []client.ClaimStatus
+	for _, result := range below.importText(strings.Join(n.exportLines(), "\n")) {
+		statuses = append(statuses, result.Status)
+	}
+	equal(t, "an import", fmt.Sprint(statuses), "[accepted refused]")
 }
