@@ -30,7 +30,9 @@ func attest(ctx context.Context, node *client.Client, file []byte, authority sig
 		return nil, err
 	}
 	attestation, err := node.Attest(ctx, report.Finding, sumOf(p.body(signedVersion)))
-	if err != nil {
+	if client.TypeOf(err) == client.ProblemNoSuchPath {
+		return nil, errors.New("the node's release cannot sign a proof; upgrade it, or export through another")
+	} else if err != nil {
 		return nil, err
 	}
 	p.Attestation = &attestation
