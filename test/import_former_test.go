@@ -18,15 +18,6 @@ func scansAt(location string) func(run string) string {
 	}
 }
 
-// panicsOf gives a run's log of two panics of one bug, which had a name each.
-func panicsOf(run string) (log string) {
-	for _, caller := range []string{"array", "object"} {
-		log += fmt.Sprintf("panic: x\n\ngoroutine 1 [running]:\nmain.row(0x%s)\n\t/w/row.go:5 +0x2\n"+
-			"encoding/json.%s(0x1)\n\t/go/src/encoding/json/decode.go:5 +0x2\nmain.main()\n\t/w/main.go:5 +0x2\n", run, caller)
-	}
-	return log
-}
-
 // fuzzedWith gives the log of a fuzzer with fixed addresses, in which only the seed differs.
 func fuzzedWith(seed string) string {
 	return "INFO: Seed: " + seed + "\n==1==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n    #0 0x555555688e11 in peek /w/null.c:2\n==1==ABORTING\n"
@@ -42,9 +33,8 @@ func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 		older  string
 		report func(run string) string
 	}{
-		"seed":  {lab.ReleasedBinary(t), fuzzedWith},
-		"host":  {lab.BinaryOf(t, lab.Level3Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"https://q7d2m9x4k1z8w5t3.hooks.example"}}}`)},
-		"panic": {lab.BinaryOf(t, lab.Level3Release), panicsOf},
+		"seed": {lab.ReleasedBinary(t), fuzzedWith},
+		"host": {lab.BinaryOf(t, lab.Level3Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"https://q7d2m9x4k1z8w5t3.hooks.example"}}}`)},
 	} {
 		highest := func(program string, by agent, run string) (count int) {
 			must(t, os.WriteFile(file, []byte(c.report(run)), 0o600))

@@ -14,14 +14,14 @@ func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {
 	t.Parallel()
 	_, nodes := startMCPCluster(t, 1)
 	// A step is an agent, and what it does: i imports the crashes that follow, | writes them to its pipe, and . closes that.
-	// r retracts its claims, and s resolves the finding. An agent in upper case gives --run.
+	// r retracts its claims, and s resolves the finding. An agent in upper case gives --run, and d gives --copy.
 	for number, c := range []struct {
 		steps       string
 		count, open int
 	}{
-		{"b|1 ai1 b|2 ai12 b.", 1, 1},
-		{"ai1 b|12 ai12 b.", 1, 1},
-		{"b|1 c|1 ai1 c|2 b|2 ai12 b. c.", 1, 1},
+		{"d|1 ai1 d|2 ai12 d.", 1, 1},
+		{"ai1 d|12 ai12 d.", 1, 1},
+		{"d|1 ai1 d|23 ai12 d.", 1, 1},
 		{"b|1 c|1 c|2 b|2 b. c.", 1, 1},
 		{"bi3 b|12 ai12 b.", 1, 1},
 		{"ai1 b|123 ai12 b.", 2, 2},
@@ -39,9 +39,11 @@ func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {
 		var finding string
 		pipes, ends, claims := map[byte]*io.PipeWriter{}, map[byte]chan error{}, map[byte]string{}
 		for step := range strings.FieldsSeq(c.steps) {
-			who, options, log := step[0]|0x20, importer.Options{Project: fmt.Sprint("p", number)}, ""
+			who, options, log := step[0]|0x20, importer.Options{Author: importer.Mine, Project: fmt.Sprint("p", number)}, ""
 			if who != step[0] {
 				options.Run = "job"
+			} else if who == 'd' {
+				options.Author = importer.Copy
 			}
 			for _, pid := range step[2:] {
 				log += fmt.Sprintf("==%c==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x51 in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", pid)
@@ -52,8 +54,12 @@ func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				im := importer.Import{OnClaim: onClaim, OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
-				return im.Publish(t.Context(), node, source)
+				im := importer.Import{OnClaim: onClaim, OnRefusal: func(importer.Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+				err = im.Publish(t.Context(), node, source)
+				if im.Summary.Refused > 0 {
+					t.Error(im.Summary.Errors)
+				}
+				return err
 			}
 			var err error
 			switch step[1] {

@@ -28,6 +28,6 @@ func TestAReportTakesItsProjectFromTheProjectsFile(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	ann := connectAgent(t, node, 0, "--files", dir)
-	ann.call("report", object{"file": "log"}, "Count 1")
-	ann.call("report", object{"file": "log", "project": "png", "root": dir}, "Count 1", "in 2 messages")
+	ann.call("report", object{"mine": true, "file": "log"}, "Count 1")
+	ann.call("report", object{"mine": true, "file": "log", "project": "png", "root": dir}, "Count 1", "in 2 messages")
 }

@@ -44,7 +44,7 @@ func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
 	take := func(path string) {
 		file := must(os.Open(path))
 		defer func() { _ = file.Close() }()
-		equal(t, "the import's error", im.Publish(t.Context(), wiped.ann, must(importer.Open(path, file, importer.Options{}))), nil)
+		equal(t, "the import's error", im.Publish(t.Context(), wiped.ann, must(importer.Open(path, file, importer.Options{Author: importer.Mine}))), nil)
 	}
 	take(writeLines(t, time.Now(), toJSON(observe("new", "v"))))
 	equal(t, "the waits for a new file", waits, 0)

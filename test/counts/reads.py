@@ -203,15 +203,17 @@ async def check(node, m, p, base, share, order=None, asker=True):
             continue
         r = await node.get(url("/v1/next", {"prefix": p, "want": want, "limit": 100, "patience": "1s"}))
         me = node.agents[0]["name"]
-        judged = {c.subject for c in m.c.values() if c.states and c.verdict and m.origin(c) == me}
+        judged = {c.subject for c in m.c.values() if c.states and not c.copy and c.verdict and m.origin(c) == me}
+        reported = lambda n: n["open_count"] or n["copies"] and not n["resolved_by"]
         ok = [
             f
             for f, s in m.said.items()
             if not s.same
             and s.subject not in judged
-            and not any(c.states and m.origin(c) == me for c in m.inf[f])
-            and 0 < m.ev[f].n["open_count"]
-            and 0 < m.jev[f].n["open_count"] < want
+            and not any(c.states and not c.copy and m.origin(c) == me for c in m.inf[f])
+            and reported(m.ev[f].n)
+            and reported(m.jev[f].n)
+            and m.jev[f].n["open_count"] < want
         ]
         differ(
             "next",

@@ -20,8 +20,9 @@ const (
 
 func (s *story) importReport(ctx context.Context) error {
 	s.say("\n4. A report that everyone imports")
+	options := importer.Options{Author: importer.Mine, Project: "libwebp", Body: sarif.Message}
 	for range importers {
-		source, err := importer.Open("scan.sarif", strings.NewReader(report), importer.Options{Project: "libwebp", Body: sarif.Message})
+		source, err := importer.Open("scan.sarif", strings.NewReader(report), options)
 		if err != nil {
 			return err
 		}
@@ -33,9 +34,10 @@ func (s *story) importReport(ctx context.Context) error {
 		if err := errors.Join(im.Publish(ctx, s.nextAgent(), source), refused); err != nil {
 			return err
 		}
+		options.Author = importer.Copy
 		s.claims++
 	}
-	s.say("   A scanner runs once, and %d agents each import its report. That is one act of observing.", importers)
+	s.say("   One agent runs a scanner, and %d others import its report as a copy. That is one act of observing.", importers-1)
 	digest, err := s.awaitAgreement(ctx)
 	if err != nil {
 		return err
