@@ -40,6 +40,9 @@ const (
 	itemAfter
 )
 
+// Those of version 8.
+const itemFixedAt, itemSeen = 24, 25
+
 // signer makes blocks with an agent's key, from docs/reference/formats.md alone.
 type signer struct {
 	t              *testing.T
@@ -61,6 +64,9 @@ func (s signer) payload(changes map[int]any) []byte {
 	items := []any{1, 1, s.lab, s.enrolment, 1_700_000_000_000_000, []byte{}, "libfoo", "exploitable", "", []any{}, nil, 0, 0}
 	if version, ok := changes[itemVersion].(int); ok && version >= 3 {
 		items = append(items, "", []byte{}, 0)[:itemDropEvidence+min(version, 4)]
+	}
+	if changes[itemVersion] == 8 {
+		items = append(items, []byte{}, []byte{}, "", "", 0, []byte{}, 0, 0, 0, []byte{})
 	}
 	for i, value := range changes {
 		items[i] = value
@@ -102,7 +108,8 @@ func TestTheWrittenFormatGivesTheSameBlocks(t *testing.T) {
 	same(t, "one about another", blockOf(map[string]any{"kind": "observe", "subject": "libfoo", "verdict": "exploitable", "about": []string{root.ID}}),
 		s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: idBytes(t, root.ID)})))
 	same(t, "a resolve", blockOf(map[string]any{"kind": "resolve", "finding": root.Finding, "body": "fixed"}), s.sign(clock+1, s.payload(map[int]any{
-		itemVersion: 5, itemKind: 5, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemBody: "fixed", itemAfter: 0,
+		itemVersion: 8, itemKind: 5, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemBody: "fixed",
+		itemFixedAt: clock, itemSeen: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 4), clock), clock),
 	})))
 }
 
