@@ -48,7 +48,7 @@ func TestAPipedLogHeedsWhatWasSaidWhileItWasOpen(t *testing.T) {
 			for _, pid := range step[2:] {
 				log += fmt.Sprintf("==%c==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x51 in main a.c:3\nSUMMARY: AddressSanitizer: SEGV\n", pid)
 			}
-			node := nodes[0].Node.Client(int(who - 'a'))
+			node := nodes[0].Node.Client(int(min(who, 'c') - 'a'))
 			take := func(file io.Reader, onClaim func(importer.Receipt)) error {
 				source, err := importer.Open("-", file, options)
 				if err != nil {
