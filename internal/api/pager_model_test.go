@@ -31,6 +31,9 @@ func TestAPagersLastWordOnEachFindingIsRight(t *testing.T) {
 			t.Parallel()
 			threshold := client.Threshold{Verdict: "reported", MinCount: 2, Open: seed%4 != 0, Joined: seed%3 != 0, Changes: seed%5 == 0}
 			withPagedNode(t, threshold, func(n *pagedNode) {
+				if seed%7 != 0 {
+					n.raiseLevel()
+				}
 				if seed%2 == 1 {
 					n.condition = client.Condition{Verdict: "exploitable", Count: 1}
 				}

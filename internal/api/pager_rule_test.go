@@ -68,6 +68,7 @@ func TestWhatAPagerReportsOfAPagedBugDoesNotDependOnWhereItWas(t *testing.T) {
 		for absence, during := range absences {
 			t.Run(name+"/"+absence, func(t *testing.T) {
 				withPagedNode(t, joinedOpen, func(n *pagedNode) {
+					n.raiseLevel()
 					n.say(0, resolve(n.see("old", 2).ID))
 					time.Sleep(2 * time.Hour)
 					n.startPager()
@@ -78,6 +79,25 @@ func TestWhatAPagerReportsOfAPagedBugDoesNotDependOnWhereItWas(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestARegressionIsPagedThoughItsResolveIsDatedBeforeAnEarlierOne(t *testing.T) {
+	for absence, during := range absences {
+		t.Run(absence, func(t *testing.T) {
+			withPagedNode(t, stillOpen, func(n *pagedNode) {
+				n.raiseLevel()
+				n.say(0, resolve(n.see("bug", 2).ID))
+				n.startPager()
+				var bug client.Claim
+				for agent := range 2 { // the resolve had not seen these
+					bug = n.say(agent, dated(observe("bug", "exploitable"), time.Now().Add(-2*time.Hour)))
+				}
+				n.want("+bug")
+				during(n, func() { n.resolveByFix(bug.ID, time.Hour); n.see("bug", 2, 3) })
+				n.want("-bug +bug")
+			})
+		})
 	}
 }
 

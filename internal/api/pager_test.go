@@ -21,6 +21,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/release"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/tools/notify"
 )
@@ -220,6 +221,10 @@ func (n *pagedNode) losePlace() {
 	must(n.agents[0].ImportPiece(n.t.Context(), held.Bytes()))
 }
 
+func (n *pagedNode) raiseLevel() {
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(release.Level))))
+}
+
 // cover has the node in touch with a part of the lab.
 func (n *pagedNode) cover(connected, roster int) {
 	n.mesh.status.Store(&mesh.Status{Ready: true, Connected: connected, Roster: roster})
@@ -249,15 +254,6 @@ func (n *pagedNode) moved(meanwhile func()) {
 		state := regexp.MustCompile(`"event_id":"[^"]*"`).ReplaceAll(must(os.ReadFile(n.state)), []byte(`"event_id":""`))
 		equal(n.t, "the write", os.WriteFile(n.state, state, 0o600), nil)
 	})
-}
-
-func (n *pagedNode) seeInBuild(subject string, age time.Duration, agents ...int) (last client.Claim) {
-	r := observe(subject, "exploitable")
-	r.BuiltAt = time.Now().Add(-age)
-	for _, agent := range agents {
-		last = n.say(agent, r)
-	}
-	return last
 }
 
 func (n *pagedNode) resolveByFix(id string, age time.Duration) {

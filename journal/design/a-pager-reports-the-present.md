@@ -25,15 +25,26 @@ The pager no longer knows how a threshold is met, or what a resolve closes.
 
 | Question | Tried or considered | Chosen |
 | --- | --- | --- |
-| Was it a regression? | The prototype compared the sightings' times with the resolve's, which is the node's rule over again. A call for each of eight claims takes eight round trips, in different snapshots. | The question carries the remembered ids, and the node counts those that are open and closed. If none is either, as after retractions, any later resolve counts: a first draft missed that regression. |
+| Was it a regression? | The prototype compared the sightings' times with the resolve's, which is the node's rule over again. A call for each of eight claims takes eight round trips, in different snapshots. | The question carries the remembered ids, and the node counts those that are open and closed. If none is either, as after retractions, any later resolve counts, or that regression would be missed. |
 | When is all named? | The old pager guessed from a pause in the events, and its questions then starved them (7005) or overtook them (7006). The prototype asked after everything at each start. | The watch says so, with one event. [An earlier entry](paging.md) rejected that as API for one caller. It also makes `--from now` exact with no past. |
 | A fix that is dated before later sightings | The finding never falls, so a plain watch is silent. A running pager would say nothing, and a moved one would page. | A watch with hints sends each new resolve of a standing finding, so both page. |
+| A start with no place | The first draft asked only where the count, the group or `resolved_at` differed. That missed a regression whose resolve was dated before an earlier one. | With `--open` it also asks, when idle, after each finding whose version has changed. |
 | An import into a joined bug (5904) | Looking ahead, as other watches do, is no help: when the claims come newest first, each changes the group's oldest finding, and so is news. Comparing only the two ends of a step loses a change that the pager's question saw in between. | A watch with hints sends the group's state once for each snapshot that touched it, changed or not, and the pager compares. A watch without hints stays exact, and slow there. |
 | `--if` | In the node's watch, a second threshold would have to go through every shared effect. Polling the held findings costs a question for each crash that is not exploitable. | A second watch, on the condition. It names the few bugs that can stand, so such a pager keeps no place. A link between a crash and a subject that has only the verdict changes neither's numbers, so hints tell of it. |
 | A proxy's 404 | The old pager told it from the node's by a header. | The question never gets 404. A finding that is not held has fallen. |
 | A node that knows the saved place, but not a later report | Two nodes that accepted the same claims in the same order share event ids. | Each report adds its finding to those that are asked after at the next start. |
 
 On the node a restore ends the watches that have yet to pass it. That took with it `~`, `/v1/standing`, the peers' exchange about the past, and the holds' watermarks.
+
+## Results
+
+Each is one run of the bug's own case on real processes, on a busy machine.
+
+| Case | Before, as its report gives it | After |
+| --- | --- | --- |
+| 7005: 201 missed pages, 30 ms from the node | 55 in a minute | All in 12 s |
+| 5904: a new bug after 20,000 runs of a joined one | 10 to 45 s | 0.2 s |
+| 5966: the fall of an expired finding with a node down | 15 minutes | Within the case's 30 s |
 
 ## What it costs
 

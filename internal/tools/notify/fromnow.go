@@ -41,7 +41,7 @@ func (r *run) skipNamed(ctx context.Context, stream *client.Stream[client.WatchE
 				return err
 			}
 		case !e.Fell:
-			r.remember(e.ID, r.Selection.knownOf(e.Finding, nil))
+			r.remember(e.ID, r.Selection.knownOf(e.WatchEvent, nil))
 		}
 	}
 }
@@ -51,7 +51,7 @@ func (r *run) skipSubject(ctx context.Context, subject string) error {
 	for err == nil && r.agenda.hasQuestion() {
 		var now client.Standing
 		if now, err = r.ask(ctx, r.agenda.next()); err == nil && now.Leader == now.ID {
-			r.remember(now.ID, r.Selection.knownOf(now.Finding, now.Sightings))
+			r.remember(now.ID, r.Selection.knownOf(now.WatchEvent, now.Sightings))
 		}
 	}
 	return err

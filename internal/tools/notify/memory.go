@@ -65,8 +65,9 @@ type known struct {
 	ResolvedAt time.Time `json:"resolved_at,omitzero"`
 	// Group has its members, if it is joined with any, and the pager goes by groups.
 	Group []string `json:"group,omitempty"`
-	// Sightings has some claims that kept it open.
+	// Sightings has some claims that kept it open, and Steps is its version's when those were asked for.
 	Sightings []string `json:"sightings,omitempty"`
+	Steps     int      `json:"steps,omitzero"`
 }
 
 // An entry is a later line of the file. One that begins no report says that none is under way.
@@ -99,8 +100,9 @@ func (s selection) groupOf(f client.Finding) []string {
 	return []string{f.ID}
 }
 
-func (s selection) knownOf(f client.Finding, sightings []string) known {
-	is := known{Subject: f.Subject, Verdict: f.Verdict, Sightings: sightings}
+func (s selection) knownOf(e client.WatchEvent, sightings []string) known {
+	f := e.Finding
+	is := known{Subject: f.Subject, Verdict: f.Verdict, Sightings: sightings, Steps: e.Version.Steps}
 	if s.Joined {
 		is.Group, f = f.Members(), f.Joined()
 	}
@@ -109,7 +111,8 @@ func (s selection) knownOf(f client.Finding, sightings []string) known {
 }
 
 func (k known) equal(other known) bool {
-	return k.Count == other.Count && k.ResolvedAt.Equal(other.ResolvedAt) && slices.Equal(k.Group, other.Group) && slices.Equal(k.Sightings, other.Sightings)
+	return k.Count == other.Count && k.ResolvedAt.Equal(other.ResolvedAt) && k.Steps == other.Steps &&
+		slices.Equal(k.Group, other.Group) && slices.Equal(k.Sightings, other.Sightings)
 }
 
 func (m *memory) apply(e entry) {
@@ -144,7 +147,7 @@ func (m *memory) rememberEvent(e client.WatchEvent, sightings []string) {
 	if e.Fell {
 		m.forget(e.ID)
 	} else {
-		m.remember(e.ID, m.Selection.knownOf(e.Finding, sightings))
+		m.remember(e.ID, m.Selection.knownOf(e, sightings))
 	}
 }
 

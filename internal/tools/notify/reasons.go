@@ -133,12 +133,17 @@ func (r *run) compare(e client.WatchEvent) {
 		}
 		return
 	}
-	delete(r.agenda.unnamed, concerned[0])
+	// A new watch has not told of any fall, and a resolve that is dated before an earlier one does not show in resolved_at.
+	id := concerned[0]
+	if r.agenda.unnamed[id] && r.Threshold.Open && e.Version.Steps != r.Standing[id].Steps {
+		r.agenda.idle.push(id)
+	}
+	delete(r.agenda.unnamed, id)
 }
 
 // agrees reports whether an event says of a reported finding just what is remembered.
 func (r *run) agrees(e client.WatchEvent, id string) bool {
-	was, is := r.Standing[id], r.Selection.knownOf(e.Finding, nil)
+	was, is := r.Standing[id], r.Selection.knownOf(e, nil)
 	switch {
 	case e.Fell, e.Hint == client.Regrouped, !slices.Equal(was.Group, is.Group):
 		return false

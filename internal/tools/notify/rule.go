@@ -34,7 +34,7 @@ func (r *run) settle(now client.Standing) error {
 		return r.fall(now, was)
 	}
 	r.agenda.cancelFall(now.ID)
-	is := r.Selection.knownOf(now.Finding, now.Sightings)
+	is := r.Selection.knownOf(now.WatchEvent, now.Sightings)
 	switch {
 	case r.Threshold.Open && regressed(now, was, is):
 		fall, rise := Report{WatchEvent: now.WatchEvent, Regressed: true}, Report{WatchEvent: now.WatchEvent, Regressed: true}
