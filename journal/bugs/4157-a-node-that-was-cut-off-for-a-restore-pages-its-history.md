@@ -17,3 +17,5 @@ node follows the claims one by one.
 
 **Still open for lost claims (4157b).** Those have not expired, so they page. We had a cut-off node pass over whatever was older than its watermarks. That ended these pages, but [hid a backdated bug](5113-a-cut-off-node-misses-a-backdated-bug.md), and was undone.
 Left to try: have a restore name the resolves that it brings.
+
+**Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.

@@ -14,3 +14,5 @@ A bug that was confirmed and resolved within that very span was still passed ove
 **An attempt.** We built a ready node that takes a missing watermark for the earliest, so that only expired claims of a returning node pass for restored ones. The case then held.
 But after a loss every node has restarted. With the bugs' own node returning during the restore, 10 of 10 resolved bugs were paged again, where now none is. In a large lab some machine is always returning, so it was not kept.
 Left to try: save the watermarks across a restart.
+
+**Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.

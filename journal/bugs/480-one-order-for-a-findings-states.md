@@ -54,3 +54,5 @@ If the far side has as many claims and a later one, its fall is believed. In a f
 The far side of a split is now told apart by each node's share of the claims: see [760](760-pager-takes-the-far-side-for-a-successor.md). This fix also caused [761](761-upgraded-pager-pages-a-false-fall.md).
 
 What is left is [open, with a case](../design/corners-that-had-no-test.md).
+
+**Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.

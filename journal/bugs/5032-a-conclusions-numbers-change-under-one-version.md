@@ -9,8 +9,10 @@ Found by a model that tested from outside. A conclusion lost one of two branches
 **Test.** `TestAConclusionThatLosesABranchHasANewVersion` and `TestAConclusionWhoseRootBecomesACopyHasANewVersion`.
 
 **What is left.** A conclusion that loses a second branch, and stands on a third, keeps its version. To count every fallen ancestor would need a walk beneath the fallen ones for each version.
-That is 5032b, whose case is `test/open/5032b-a-second-lost-branch-keeps-a-conclusions-version.py`.
+That is 5032b.
 
 **An attempt at 5032b.** A derivation's loss was made the mean of its parents' losses, with a fallen parent as 32,768, which needs no further walk. The case then held.
 It was not kept. It fails `TestAReplayedEventHasTheVersionThatItsFindingHadThen`, which holds the exact `steps`, and a void of a retraction would lower `steps` by thousands.
 We expect a moved pager then to hold back a later fall, but did not show it: two trials, both with a fall by a resolve, were told. Left to try: that, with `steps` not compared against a state that has more records.
+
+**Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.

@@ -32,23 +32,11 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
 | Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
-| Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
 | Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |
 | Wrong answer | [5991](../bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) | A total takes a claim that its key withdrew, and the unchanged file that it stopped then counts. | [5991](../../test/open/5991-a-total-takes-the-claim-that-stops-an-import.py) |
 | Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | [5560b](../../test/open/5560b-a-file-that-is-dated-ahead-does-not-wait-for-a-refill.py) |
-| Page | [3761](../bugs/3761-replay-makes-up-a-fall.md) | An HTTP reader of a watch that starts afresh sees a thinned finding's low counts. | [3761](../../test/open/3761-a-watch-that-starts-afresh-replays-low-counts.py) |
-| Page | [3770](../bugs/3770-thinning-after-a-rebuild.md) | Under a total, a pager that was away for longer than claims are kept reports a false fall on a rebuilt or refilled node, and pages again. | [3770](../../test/open/3770-a-long-absent-pager-makes-up-a-fall-after-a-rebuild.py) |
-| Page | [480](../bugs/480-one-order-for-a-findings-states.md), [760](../bugs/760-pager-takes-the-far-side-for-a-successor.md) | A pager that is moved across a split repeats a page, or reports a fall that holds only on that side (old promise F12). | [480](../../test/open/480-a-pager-reports-one-sides-fall.py) |
-| Page | [409](../bugs/409-open-pager-pages-with-no-rise.md) | A pager pages an open bug a second time, after a resolve that closed nothing and one more sighting. | [409](../../test/open/409-a-resolve-that-closed-nothing-pages-again.py) |
-| Page | [4692](../bugs/4692-a-moved-joined-pager-pages-an-open-bug-again.md) | A joined pager that is moved pages a bug again though it never fell, if a long-resolved finding was linked to it and one more agent saw it. | [4692](../../test/open/4692-a-moved-joined-pager-pages-an-open-bug-again.py) |
-| Page | [4694](../bugs/4694-an-upgrade-makes-a-pager-skip.md) | Under a policy, the upgrade from de97a1f makes a stopped pager skip a rise and a fall whose claims are all held. | [4694](../../test/open/4694-an-upgrade-makes-a-pager-skip.py) |
-| Page | [5032b](../bugs/5032-a-conclusions-numbers-change-under-one-version.md) | A conclusion that has lost one of three branches loses another, and keeps its version, so a moved pager pages a closed bug again. | [5032b](../../test/open/5032b-a-second-lost-branch-keeps-a-conclusions-version.py) |
-| Page | [4271c](../bugs/4271-a-heal-during-a-restore-is-taken-for-history.md) | A watch misses a bug that a heal brings during a restore, if its node has restarted during the split. | [4271c](../../test/open/long/4271c-a-restarted-node-takes-a-heal-for-a-restore.py) |
-| Page | [5903](../bugs/5903-a-joined-pager-misses-a-fall-after-its-group-parts.md) | A joined pager that is away while a group parts misses the fall of the finding that it had paged, and then its new rise. | [5903](../../test/open/5903-a-joined-pager-misses-a-fall-and-a-rise-after-its-group-parts.py) |
-| Page | [5904](../bugs/5904-an-import-into-a-joined-bug-holds-up-every-page.md) | A joined pager works for half a millisecond or more on each claim of a linked subject, so one import holds up every other page. | [5904](../../test/open/long/5904-an-import-into-a-joined-bug-holds-up-every-page.py) |
-| Page | [5966](../bugs/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.md) | While one node is down, a joined pager holds back the fall of a finding that has expired. | [5966](../../test/open/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
@@ -71,7 +59,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md) | A retry from before its node's refill gets 410, if the claim went with the disk and its agent has since said the opposite. | [K47b](../../test/open/K47b-a-retry-from-before-a-refill-is-refused.py) |
 | Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
-| Hang or refusal | [6182](../bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md) | A follower that is killed in the middle of a batch stops with 410, if a claim that it printed then expires before it is back. | [6182](../../test/open/6182-a-killed-follower-stops-for-a-claim-that-it-printed.py) |
 | Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
 | Hang or refusal | [6024](../bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md) | Exports fail after a restore through an old node, if the upgraded one was down for it | [6024](../../test/open/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
@@ -125,7 +112,6 @@ None of these has been shown on real processes. These come from the journal:
 
 | Lead | What may go wrong |
 | --- | --- |
-| [480](../bugs/480-one-order-for-a-findings-states.md) | In one run, two pagers that never moved lacked a brief fall and rise in seven histories. The cause is not known. |
 | K65 | Ten times the peak, and 1,000 nodes on half a core, have no verdict. Samples show nodes catching up throughout, and digests first equal 57 s after the load. |
 | K66 | One heal had not ended after 200 s, and 10 of 18,000 reads failed in a five-minute overload. Neither was traced. |
 | K67 | Nobody from outside has tried the seven corner fixes, or the assembly decoder that reads peers' bytes, on real processes. Signing's constant time was never measured. |
