@@ -126,7 +126,7 @@ class Recorder:
         return process.returncode
 
     async def explain(self, node: Node, claim_id: str) -> None:
-        """Fetches a block to which its node must have given an `after`."""
+        """Fetches a block to which its node must have given an `after` or a `seen`."""
         if claim_id not in self.explained:
             event = await call(node, f"/v1/claims/{claim_id}/block?stale=true")
             if event["code"] == 200:
@@ -174,6 +174,8 @@ class Recorder:
         after = (await get(node, "/v1/status"))["reply"]
         if starts != node.starts:
             raise Refused("the node restarted")
+        for claim_id in {*ids, *later_ids} - self.explained:
+            await self.explain(node, claim_id)
         held, numbers = set(ids), {f["id"]: numbers_of(f) for f in findings}
         last = self._findings[node.name]
         self.log(
