@@ -66,7 +66,7 @@ after_change_a_node_s_address() { becomes "$ANNEX" peer_of_rack3; }
 before_retire_a_machine_1() {
 	local node
 	for node in rack1 rack2 rack3 rack4; do ssh "root@$node" systemctl stop echomem; done
-	seq 2000 | jq -c '{kind: "observe", subject: "alone \(.)", verdict: "seen"}' | as rack5 triage-5 import -
+	seq 2000 | jq -c '{kind: "observe", subject: "alone \(.)", verdict: "seen"}' | as rack5 triage-5 import --mine -
 	for node in rack1 rack2 rack3 rack4; do ssh "root@$node" systemctl start echomem; done
 }
 

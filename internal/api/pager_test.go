@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -211,15 +210,6 @@ var (
 	stillOpen  = client.Threshold{MinCount: 2, Open: true}
 	joinedOpen = client.Threshold{MinCount: 2, Open: true, Joined: true}
 )
-
-// losePlace refills the node on a new disk, after a drop.
-func (n *pagedNode) losePlace() {
-	n.expire()
-	var held bytes.Buffer
-	equal(n.t, "the export", n.agents[0].Export(n.t.Context(), &held), nil)
-	n.restart(func() { n.disk = disktest.New() })
-	must(n.agents[0].ImportPiece(n.t.Context(), held.Bytes()))
-}
 
 func (n *pagedNode) raiseLevel() {
 	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(release.Level))))

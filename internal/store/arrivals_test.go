@@ -81,7 +81,7 @@ func TestAWatchResumesAfterAKillThatFollowsAVoid(t *testing.T) {
 		must(t, err)
 		eventsOf(t, watch)
 		ingest(t, s, w.grow(25)...)
-		must(t, s.Sync())
+		must(t, errors.Join(s.Sync(), s.checkpoints.take()))
 		time.Sleep(1500 * time.Millisecond)
 		w.withdraw()
 		s.SignersChanged()
