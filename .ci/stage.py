@@ -51,7 +51,9 @@ class Stage:
     def take(self, event: dict[str, Any]) -> None:
         action, package, test = event["Action"], event.get("Package", ""), event.get("Test", "")
         if action == "build-output":
-            self.lines.append(event["Output"])
+            self.output[event["ImportPath"], "build"].append(event["Output"])
+        elif action == "build-fail":
+            self.report("FAILING to build", "".join(self.output.pop((event["ImportPath"], "build"), [])))
         elif action == "output":
             self.output[package, test].append(event["Output"])
         elif action in ("pass", "fail", "skip") and test:
