@@ -1,6 +1,11 @@
 package main
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+)
 
 func TestMCPResolvesAndSeesARegression(t *testing.T) {
 	t.Parallel()
@@ -44,4 +49,18 @@ func TestMCPDatesAResolveByItsFix(t *testing.T) {
 	if again := bob.call("observe", crash(fix), "Count 2"); dig(again, "finding", "open_count") != 1.0 {
 		t.Errorf("a crash of the fix gave %v", again)
 	}
+}
+
+// Neither the dates nor the group's open count tell that the resolve has closed the first call's claim.
+func TestMCPSeesARegressionAfterAResolveByASlowClock(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	ann, bob := connectAgent(t, node, 0), node.Node.Client(1)
+	seen := sighting("exploitable", object{"uri": "ann/log"})
+	finding, _ := dig(ann.call("observe", seen, "Count 1"), "finding", "finding").(string)
+	_, err := bob.Publish(t.Context(), client.Request{Kind: client.Resolve, Finding: finding, DefaultAt: time.Now().Add(-time.Hour)})
+	must(t, err)
+	_, err = bob.Publish(t.Context(), client.Request{Kind: client.Observe, Finding: finding})
+	must(t, err)
+	ann.call("observe", seen, "Count 2", "open count 2")
 }

@@ -16,8 +16,10 @@ func newResolveCommand() *cobra.Command {
 		Use:   "resolve FINDING|CLAIM|--subject SUBJECT",
 		Short: "Say that a finding is dealt with",
 		Long: "Say that a finding is dealt with, as when its bug is fixed. A claim stands for its finding.\n\n" +
-			"Its count stays. Its open count falls to 0, and rises again with each agent that sees it\n" +
-			"afterwards: `findings --open` and `watch --open` go by that. To undo, retract the resolve.",
+			"Its count stays. It closes the sightings that the node holds, and any other raises the open\n" +
+			"count again: `findings --open` and `watch --open` go by that. To undo, retract the resolve.\n\n" +
+			"--at gives the time of the fix's commit, so that a crash with an earlier --built-at stays\n" +
+			"closed. It is needed once the finding has a --built-at.",
 		Example: "  echomem resolve $finding --body 'fixed in 9f2c1e'\n  echomem resolve --subject \"$subject\"",
 		Args:    arguments(0, 1),
 	}

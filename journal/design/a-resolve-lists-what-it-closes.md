@@ -27,7 +27,8 @@ Two files of special cases moved or marked sightings whose node held the resolve
 - **A batch.** A resolve lists the items before it. One that waits for its finding to be stored would also see those after it, so their dates are taken out.
 - **A retry** would list a regression that came since. It takes the list of the held resolve that otherwise has its id. So a resolve is refused, like any request whose id rests on the disk, while that disk is in doubt.
 - **Expiry** kept each origin's latest sighting, as the one that could be open. It now keeps the latest open one too, and under a total each resolve that closes what later ones do not.
-- **Tools compared `resolved_at` with their own dates**: MCP to tell a repeat from a new sighting, and the importer to share one date in a pipe. Both now allow for a resolve with any date.
+- **Tools compared `resolved_at` with their own dates**: MCP to tell a repeat from a new sighting, and the importer to share one date in a pipe. The pager took a new `resolved_at` as its sign of a further resolve, which one that is dated ahead masks.
+  MCP now asks whether its claim is closed, the importer goes by any resolve, and a finding shows how many `resolves` it has.
 
 ## Cost
 

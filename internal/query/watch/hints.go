@@ -29,12 +29,13 @@ func (w *Watch) noteNamed(b *batch) {
 	}
 }
 
-// resolvedAgain reports whether two states of a standing finding differ in their latest resolve. It may then have regressed with no fall.
+// resolvedAgain reports whether two states of a standing finding differ in their resolves. It may then have regressed with no fall.
+// The newest resolve need not have the latest date.
 func (w *Watch) resolvedAgain(was, is *query.Finding) bool {
 	if w.query.Joined {
 		was, is = was.Joined(), is.Joined()
 	}
-	return w.query.Hints && w.query.Open && was.ResolvedAt != is.ResolvedAt
+	return w.query.Hints && w.query.Open && (was.Resolves != is.Resolves || was.ResolvedAt != is.ResolvedAt)
 }
 
 // regrouped reports whether a shift changes the subjects that are joined with one.

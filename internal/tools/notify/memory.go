@@ -60,8 +60,9 @@ type selection struct {
 type known struct {
 	Subject string `json:"subject"`
 	Verdict string `json:"verdict,omitempty"`
-	// Count and ResolvedAt are those that the selection goes by.
+	// Count, Resolves and ResolvedAt are those that the selection goes by.
 	Count      int       `json:"count"`
+	Resolves   int       `json:"resolves,omitzero"`
 	ResolvedAt time.Time `json:"resolved_at,omitzero"`
 	// Group has its members, if it is joined with any, and the pager goes by groups.
 	Group []string `json:"group,omitempty"`
@@ -104,12 +105,16 @@ func (s selection) knownOf(f client.Finding, sightings []string) known {
 	if s.Joined {
 		is.Group, f = f.Members(), f.Joined()
 	}
-	is.Count, is.ResolvedAt = client.Threshold{Open: s.Open}.CountOf(f), f.ResolvedAt
+	is.Count, is.Resolves, is.ResolvedAt = client.Threshold{Open: s.Open}.CountOf(f), f.Resolves, f.ResolvedAt
 	return is
 }
 
+func (k known) sameResolves(other known) bool {
+	return k.Resolves == other.Resolves && k.ResolvedAt.Equal(other.ResolvedAt)
+}
+
 func (k known) equal(other known) bool {
-	return k.Count == other.Count && k.ResolvedAt.Equal(other.ResolvedAt) && slices.Equal(k.Group, other.Group) && slices.Equal(k.Sightings, other.Sightings)
+	return k.Count == other.Count && k.sameResolves(other) && slices.Equal(k.Group, other.Group) && slices.Equal(k.Sightings, other.Sightings)
 }
 
 func (m *memory) apply(e entry) {

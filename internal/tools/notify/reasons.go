@@ -144,7 +144,7 @@ func (r *run) agrees(e client.WatchEvent, id string) bool {
 		return false
 	case r.Threshold.Changes && was.Count != is.Count:
 		return false
-	case r.Threshold.Open && !was.ResolvedAt.Equal(is.ResolvedAt):
+	case r.Threshold.Open && !was.sameResolves(is):
 		return false
 	}
 	return true

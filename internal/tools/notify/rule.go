@@ -52,7 +52,9 @@ func (r *run) settle(now client.Standing) error {
 // regressed reports whether a resolve has closed all the sightings that a standing finding was remembered by.
 // Where they are withdrawn or have expired, any later resolve is taken to have: a second page is better than none.
 func regressed(now client.Standing, was, is known) bool {
-	return now.Open == 0 && (now.Closed > 0 || is.ResolvedAt.After(was.ResolvedAt))
+	// A state of release 0.5.0 has a ResolvedAt and no Resolves.
+	resolvedSince := is.ResolvedAt.After(was.ResolvedAt) || was.Resolves > 0 && is.Resolves > was.Resolves
+	return now.Open == 0 && (now.Closed > 0 || resolvedSince)
 }
 
 // rise reports a finding that stands, unless its group has been reported, or has another leader. Then that one is asked after.
