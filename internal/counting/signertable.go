@@ -143,6 +143,24 @@ func (c *SignerTable) Differs(other *SignerTable, enrolment uint32) bool {
 	})
 }
 
+// SaysTheSame reports whether another SignerTable, of any records, treats an enrolment's claims as this one does.
+func (c *SignerTable) SaysTheSame(other *SignerTable, enrolment uint32) bool {
+	if int(enrolment) >= other.Len() || c.Name(enrolment) != other.Name(enrolment) || c.Revoked(enrolment) != other.Revoked(enrolment) {
+		return false
+	}
+	return c.voidsApplied(enrolment) == other.voidsApplied(enrolment)
+}
+
+// voidsApplied counts an enrolment's voids, which only ever grow in number.
+func (c *SignerTable) voidsApplied(enrolment uint32) (n int) {
+	for _, v := range c.members[enrolment].Voids {
+		if v.Position <= c.applied {
+			n++
+		}
+	}
+	return n
+}
+
 // AnyVoided reports whether Voided is true of any member of a set.
 func (c *SignerTable) AnyVoided(set lineage.Set, first, last uint64) (found bool) {
 	c.eachSpecial(set, func(enrolment uint32) { found = found || c.Voided(enrolment, first, last) })

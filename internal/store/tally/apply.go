@@ -162,8 +162,7 @@ func (w *Writer) standBy(r *Row) error {
 	if parent := &w.entry.read.parents[0]; parent.Starts() {
 		h.Topic = Topic(parent.link)
 	}
-	w.join(r, &h, nil)
-	return err
+	return cmp.Or(err, w.join(r, &h, nil))
 }
 
 // remark adds a retraction or a resolve to its parent's finding. Whether it
@@ -257,7 +256,9 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	if h.Claims == 1 {
 		h.Topic = before.topic
 	}
-	w.join(r, &h, s)
+	if err := w.join(r, &h, s); err != nil {
+		return err
+	}
 	if w.entry.Claim.SameAs != "" {
 		w.fileLink(r, s)
 	} else if r.Role == counting.Retraction {

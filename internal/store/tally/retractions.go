@@ -75,7 +75,7 @@ func (b *Bar) raise(other Bar) {
 // eachRetraction calls fn for an origin's retractions on a shelf of a finding. Each of its
 // enrolments' come latest first, until fn returns false. It sets only what Honours needs of c, and the seqs.
 func (ix *Index) eachRetraction(state *State, on shelf, origin string, finding uint64, fn func(b Bar, c *counting.Claim) bool) (err error) {
-	for _, signer := range state.retractorsOf(origin) {
+	for _, signer := range state.RetractorsOf(origin) {
 		low, high := retractionPrefix(on, signer, finding), retractionPrefix(on, signer, finding+1)
 		scanErr := ix.retractions.ScanGroup(signerInFinding(low, nil), low, high, func(key, value []byte) bool {
 			var n [4]uint64

@@ -45,7 +45,8 @@ type Signing struct {
 	retractors *sync.Map
 }
 
-func (s *Signing) retractorsOf(origin string) []uint32 {
+// RetractorsOf returns those of an origin's enrolments that may have signed a retraction or a resolve.
+func (s *Signing) RetractorsOf(origin string) []uint32 {
 	if !s.AnyRetracted() {
 		return nil
 	}
@@ -55,7 +56,7 @@ func (s *Signing) retractorsOf(origin string) []uint32 {
 }
 
 // HasRetracted reports whether an origin may have signed a retraction.
-func (s *Signing) HasRetracted(origin string) bool { return s.retractorsOf(origin) != nil }
+func (s *Signing) HasRetracted(origin string) bool { return s.RetractorsOf(origin) != nil }
 
 // AnyRetracted reports whether any retraction or resolve may be held.
 func (s *Signing) AnyRetracted() bool { return len(s.retracted) > 0 }
@@ -169,7 +170,7 @@ func (t *signerTable) retracts(n uint32) {
 
 func (t *signerTable) addRetractor(n uint32) {
 	origin := t.SignerTable.Name(n)
-	t.retractors.Store(origin, append(slices.Clip(t.retractorsOf(origin)), n))
+	t.retractors.Store(origin, append(slices.Clip(t.RetractorsOf(origin)), n))
 }
 
 // Signers knows the lab's records. *identity.Registry is one.

@@ -70,7 +70,7 @@ func newBare(tb testing.TB, fs disk.FS) *bare {
 	must(tb, err)
 	l, err := ledger.NewWriter(db, nil, ledger.Extent{})
 	must(tb, err)
-	w, err := Open(db, nil, everyone{}, l)
+	w, err := Open(db, nil, everyone{}, l, LargeAfter)
 	must(tb, err)
 	w.salt = salt{3, 5 << 20, 7 << 40, 11 << 60} // so that two indexes can be compared
 	return &bare{db: db, ledger: l, Writer: w}

@@ -64,6 +64,14 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			finding, step := parseCoveringEntryKey(key)
 			return ix.held.WasDropped(finding) || step != ofBystander && ix.held.WasDropped(step)
 		})
+	case "steplists":
+		return index.Unless(func(key, _ []byte) bool {
+			finding, list, step := parseStepListKey(key)
+			if list == ListOfStart {
+				return dead(finding)
+			}
+			return ix.held.WasDropped(step.Seq)
+		})
 	case "links":
 		return index.Unless(func(key, _ []byte) bool { return ix.deadLinkEntry(key, dead) })
 	case "catalogue":

@@ -56,13 +56,13 @@ type Writer struct {
 	filing    filing
 }
 
-// Open returns the Writer of an index whose last commit had this Meta, or none.
-func Open(db Parts, meta []byte, records Records, l *ledger.Writer) (*Writer, error) {
+// Open returns the Writer of an index whose last commit had this Meta, or none. largeAfter must be the same at each opening.
+func Open(db Parts, meta []byte, records Records, l *ledger.Writer, largeAfter uint64) (*Writer, error) {
 	w := &Writer{
 		signers: signerTable{Signing: Signing{Arrivals: new(Arrivals)}, records: records, column: db.Column("signers")},
 		ledger:  l, tip: l.Tip(),
 	}
-	w.Index = indexOf(db, unposted{codec: newCodec()}, &w.tip)
+	w.Index = indexOf(db, unposted{codec: newCodec(), largeAfter: largeAfter}, &w.tip)
 	if err := w.signers.load(); err != nil {
 		return nil, err
 	}
