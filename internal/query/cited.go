@@ -22,8 +22,6 @@ type citing struct {
 // citation is an enrolment, and the index of the first claim that cites it.
 type citation struct{ enrolment, claim uint32 }
 
-func Derives(c *counting.Claim) bool { return c.Role == counting.Borrowed || c.Trace != 0 }
-
 // Cited counts the unrevoked origins at or beneath a finding's unrevoked observations and derivations.
 // The stage's sum tells that, unless the finding is thinned or a revoked enrolment has derived it.
 func (v *View) Cited(s *Stage, signerTable *counting.SignerTable) (count int, err error) {
@@ -31,7 +29,7 @@ func (v *View) Cited(s *Stage, signerTable *counting.SignerTable) (count int, er
 	if !thinned && (!signerTable.HasRevocations() || s.Cited.Size == s.Own.Size && !s.Conclusions) {
 		return v.Count(s.Cited, signerTable)
 	}
-	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
+	err = v.WithStepCacheUnder(s, signerTable, func(d *StepCache, n int) (err error) {
 		if revoked := d.citing.revokedDerivers(d.Claims, signerTable); thinned || len(revoked) > 0 {
 			cited, err := d.citing.beneath(v, d.Claims[:n], revoked)
 			count = signerTable.Count(cited)
@@ -45,7 +43,7 @@ func (v *View) Cited(s *Stage, signerTable *counting.SignerTable) (count int, er
 
 func (c *citing) revokedDerivers(claims []counting.Claim, signerTable *counting.SignerTable) (revoked []uint32) {
 	for ; c.seen < len(claims); c.seen++ {
-		if Derives(&claims[c.seen]) {
+		if claims[c.seen].Derives() {
 			c.derivers.Add(claims[c.seen].Enrolment)
 		}
 	}
@@ -66,7 +64,7 @@ func (c *citing) beneath(v *View, claims []counting.Claim, without []uint32) (ci
 		claim := &claims[c.read]
 		if _, leftOut := slices.BinarySearch(without, claim.Enrolment); leftOut || !claim.States() {
 			continue
-		} else if !Derives(claim) {
+		} else if !claim.Derives() {
 			c.note(claim.Enrolment)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 )
 
 // What a node must know before it dates a claim.
@@ -21,25 +22,21 @@ type Dated struct {
 // DatedQuery asks for the claims, but relays, that are dated from From to To, withdrawn ones too.
 type DatedQuery struct {
 	From, To uint64
-	// Origin, if set, is whose they must be.
+	// Origin is whose they must be.
 	Origin string
 }
 
 func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated, err error) {
-	err = v.WithStepCache(s, func(d *StepCache, n int) (err error) {
-		for i := range n {
-			c := &d.Claims[i]
-			if c.At < query.From || c.At > query.To {
-				continue
-			}
-			if origin := v.SignerTable.Name(c.Enrolment); query.Origin == "" || origin == query.Origin {
-				own := c.Clock
-				if own > c.At && c.States() && !c.Observes() {
-					own = v.ownTime(&err)(c)
-				}
-				found = append(found, Dated{origin, c.At, own, c.Observes(), c.Seq})
-			}
+	err = v.eachStepBy(s, query.Origin, query.From, func(c *counting.Claim) (err error) { // no clock is below its claim's date
+		origin := v.SignerTable.Name(c.Enrolment)
+		if c.At < query.From || c.At > query.To || origin != query.Origin {
+			return nil
 		}
+		own := c.Clock
+		if own > c.At && c.States() && !c.Observes() {
+			own = v.ownTime(&err)(c)
+		}
+		found = append(found, Dated{origin, c.At, own, c.Observes(), c.Seq})
 		return err
 	})
 	return found, err

@@ -16,6 +16,7 @@ import (
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/hashtable"
 	"tallowreach.example/echomem/internal/store/ledger"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // Two pieces of evidence are the same if their hashes are. Where one has no hash,
@@ -26,7 +27,7 @@ import (
 type piece struct {
 	uri, hash    uint64
 	claim, place int32  // in the step cache, and in the claim's list
-	ending       uint32 // the endingOf its URI
+	ending       uint32 // a digest of the ending of its URI
 	repeated     bool   // another piece has its URI or its hash
 }
 
@@ -72,14 +73,18 @@ func (d *Weighing) Do(finding uint64, fn func() error) error {
 	defer d.mu.Unlock()
 	err := fn()
 	d.bytes.Store(int64(32*len(d.pieces) + 16*d.digests.Len() + 32*len(d.givers.first) + 128*len(d.shared)))
-	d.v.stepCaches.weigh(finding)
+	d.v.stepCaches.weigh(finding, mostStepCacheBytes)
 	return err
 }
 
 func (d *Weighing) OriginOf(i int32) uint32 { return d.v.SignerTable.Origin(d.claims[i].Enrolment) }
 
-// gives reports whether a claim can be the first to give a piece. What a revoked enrolment signed takes no credit.
-func (d *Weighing) gives(i int32) bool { return !d.signerTable.Revoked(d.claims[i].Enrolment) }
+func (d *Weighing) gives(i int32) bool { return givesEvidence(&d.claims[i], d.signerTable) }
+
+// givesEvidence reports whether a claim can be the first to give a piece. What a revoked enrolment signed takes no credit.
+func givesEvidence(c *counting.Claim, signerTable *counting.SignerTable) bool {
+	return !signerTable.Revoked(c.Enrolment)
+}
 
 var pieceSeed = maphash.MakeSeed()
 
@@ -174,7 +179,7 @@ func (r *pieceReader) appendPieces(pieces []piece, claims []counting.Claim, i in
 		if among != nil && !among.mayHold(p.uri) && !among.mayHold(p.hash) {
 			continue
 		} else if among == nil && e.URI != "" {
-			p.ending = endingOf(e.URI).digest()
+			p.ending = digestOfEnding(tally.EndingOf(e.URI))
 		}
 		pieces = append(pieces, p)
 	}

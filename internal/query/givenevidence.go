@@ -3,8 +3,6 @@ package query
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -39,53 +37,15 @@ type EvidenceQuery struct {
 	After string
 }
 
-// An ending is as much of the end of a text as a hash takes in hex, in lower case.
-// So equal URIs have the same one, and so do a hash and a URI that ends in it.
-type ending [2 * sha256.Size]byte
+func digestOfEnding(e tally.Ending) uint32 { return uint32(maphash.Comparable(pieceSeed, e)) }
 
-func endingOf(text string) (e ending) {
-	text = strings.ToLower(strings.TrimSpace(text))
-	copy(e[:], text[max(0, len(text)-len(e)):])
-	return e
-}
-
-func (e ending) digest() uint32 { return uint32(maphash.Comparable(pieceSeed, e)) }
-
-// hash returns the hash that the ending spells, or nil.
-func (e ending) hash() []byte {
-	if hash, err := hex.AppendDecode(nil, e[:]); err == nil {
-		return hash
+// giversOfLike lists the claims that may have given a piece with an ending.
+func (v *View) giversOfLike(s *Stage, like tally.Ending) (list, error) {
+	find := v.keptGiversOfLike
+	if v.Index.Large(&s.Head) {
+		find = v.listedGiversOfLike
 	}
-	return nil
-}
-
-// giversOfLike lists the claims that may have given a piece with an ending. It reads none whose pieces its step cache keeps.
-func (v *View) giversOfLike(s *Stage, like ending) (list, error) {
-	var seqs []uint64
-	sought, digest := pieceOf(claim.Evidence{SHA256: like.hash()}), like.digest()
-	var w *Weighing
-	if err := v.WithStepCache(s, func(d *StepCache, n int) error { w = d.Weighing(v, n, 0, v.SignerTable); return nil }); err != nil {
-		return nil, err
-	}
-	gather := func(pieces []piece, _ int) bool {
-		for _, p := range pieces {
-			seq := w.claims[p.claim].Seq
-			if p.ending == digest || p.hash == sought.hash && p.hash != 0 {
-				if len(seqs) == 0 || seqs[len(seqs)-1] != seq {
-					seqs = append(seqs, seq)
-				}
-			}
-		}
-		return true
-	}
-	err := w.Do(s.Number, func() error {
-		pieces, err := w.allPieces()
-		gather(pieces, 0)
-		if err == nil && w.vast {
-			err = w.eachBatch(0, nil, gather)
-		}
-		return err
-	})
+	seqs, err := find(s, like)
 	return keyedBySeq(0, func(from uint64, fn func(uint64) bool) error {
 		for i, _ := slices.BinarySearch(seqs, from); i < len(seqs) && fn(seqs[i]); {
 			i++
@@ -94,13 +54,35 @@ func (v *View) giversOfLike(s *Stage, like ending) (list, error) {
 	}), err
 }
 
+// keptGiversOfLike reads no claim whose pieces the finding's step cache keeps.
+func (v *View) keptGiversOfLike(s *Stage, like tally.Ending) (seqs []uint64, _ error) {
+	sought, digest := pieceOf(claim.Evidence{SHA256: like.Hash()}), digestOfEnding(like)
+	var w *Weighing
+	if err := v.WithStepCache(s, func(d *StepCache, n int) error { w = d.Weighing(v, n, 0, v.SignerTable); return nil }); err != nil {
+		return nil, err
+	}
+	err := w.Do(s.Number, func() error {
+		pieces, err := w.allPieces() // which are too few to be vast
+		for _, p := range pieces {
+			seq := w.claims[p.claim].Seq
+			if p.ending == digest || p.hash == sought.hash && p.hash != 0 {
+				if len(seqs) == 0 || seqs[len(seqs)-1] != seq {
+					seqs = append(seqs, seq)
+				}
+			}
+		}
+		return err
+	})
+	return seqs, err
+}
+
 // Evidence returns the evidence of some of a finding's observations and derivations,
 // withdrawn or not, in order of acceptance, and the cursor of the next page or "".
 func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, query EvidenceQuery) (given []GivenEvidence, next string, err error) {
-	like := endingOf(query.Like)
-	hash := like.hash()
+	like := tally.EndingOf(query.Like)
+	hash := like.Hash()
 	wanted := func(e claim.Evidence) bool {
-		return query.Like == "" || e.URI != "" && endingOf(e.URI) == like || hash != nil && bytes.Equal(e.SHA256, hash)
+		return query.Like == "" || e.URI != "" && tally.EndingOf(e.URI) == like || hash != nil && bytes.Equal(e.SHA256, hash)
 	}
 	// Only one who knows all of a withheld piece learns that it was given, or it could be guessed bit by bit.
 	exact := func(e claim.Evidence) bool {

@@ -84,7 +84,7 @@ func (v *View) uncountedDerivations(s *Stage) (seqs []uint64, counted lineage.Se
 			c := &d.Claims[i]
 			if status == counting.Stands {
 				counted.Add(v.SignerTable.Origin(c.Enrolment))
-			} else if Derives(c) && !v.SignerTable.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
+			} else if c.Derives() && !v.SignerTable.Revoked(c.Enrolment) && len(seqs) <= mostGrounds {
 				seqs = append(seqs, c.Seq)
 			}
 		}

@@ -113,12 +113,16 @@ func (v *View) OwnEvidenceAt(s *Stage, signerTable *counting.SignerTable) (own i
 	}
 	var w *Weighing
 	var statuses []counting.Status
-	err = v.WithEvaluation(s, signerTable, func(d *StepCache, r *Evaluation) error {
-		w, statuses = d.Weighing(v, r.Len(), r.Settled(), signerTable), r.AllStatuses()
-		return nil
+	err = v.WithEvaluation(s, signerTable, func(d *StepCache, r *Evaluation) (err error) {
+		if d.Folded() {
+			own, err = d.OwnEvidence(v, s, r, signerTable)
+		} else {
+			w, statuses = d.Weighing(v, r.Len(), r.Settled(), signerTable), r.AllStatuses()
+		}
+		return err
 	})
-	if err != nil {
-		return 0, err
+	if err != nil || w == nil {
+		return own, err
 	}
 	err = w.Do(s.Number, func() (err error) {
 		own, err = w.OwnEvidence(func(i int) bool { return statuses[i] == counting.Stands })

@@ -45,10 +45,8 @@ func (v *View) timesIn(finding uint64, side *pool.Side) (times []uint64, err err
 	if err != nil {
 		return nil, err
 	}
-	err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
-		for i := 0; i < n && err == nil; i++ {
-			times = v.appendTime(times, &d.Claims[i], side, &err)
-		}
+	err = v.eachStepBy(&s, side.Origin, side.From, func(c *counting.Claim) (err error) {
+		times = v.appendTime(times, c, side, &err)
 		return err
 	})
 	return times, err
@@ -223,6 +221,10 @@ func (q *Queries) Ties(origin string, id claim.FindingID, run string, clock uint
 			return err
 		}
 		if used, err := v.Index.MayHaveRun(finding, &s.Head, &s.Step, run); !used || err != nil {
+			return err
+		}
+		if v.Index.Large(&s.Head) {
+			tied, err = v.listedTies(finding, origin, claim.DigestOf(run), clock)
 			return err
 		}
 		return v.WithStepCache(&s, func(d *StepCache, n int) error {

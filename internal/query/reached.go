@@ -3,6 +3,7 @@ package query
 import (
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // reached is the origins whose conclusions may change with one origin's claims in a finding.
@@ -13,16 +14,20 @@ type reached struct {
 	byRuns lineage.Set
 }
 
-// originsReached returns them for an enrolment's claims below a seq. It asks who is rejudged only if origins share a name in the finding.
-func (w *withdrawals) originsReached(finding uint64, enrolment uint32, rejudged func(add func(origin uint32)) error) (r reached, err error) {
+// originsReached returns them for an enrolment's claims below a seq, which a claim has changed, or else a record.
+// It asks who is rejudged only if origins share a name in the finding.
+func (w *withdrawals) originsReached(finding uint64, enrolment uint32, by *tally.Row, rejudged func(add func(origin uint32)) error) (r reached, err error) {
 	origin := w.SignerTable.Origin(enrolment)
 	r.direct.Add(origin)
 	s, err := w.Latest(finding)
 	if err != nil || s.Dead || w.signerTable.FormerRules() || s.Cited == lineage.One(enrolment) {
 		return r, err
 	}
+	if w.Index.Large(&s.Head) {
+		return w.originsReachedInLarge(&s, origin, by)
+	}
 	var shared bool
-	err = w.withKinship(finding, w.Head.Claims, func(k *kinship) {
+	err = w.withKinship(heldHome{finding: finding, signerTable: w.SignerTable}, w.Head.Claims, func(k *kinship) {
 		r.direct, shared = k.withLenders(r.direct, origin, w.end), k.sharedBelow(w.end)
 	})
 	if err != nil || !shared {
@@ -36,10 +41,35 @@ func (w *withdrawals) originsReached(finding uint64, enrolment uint32, rejudged 
 	return r, err
 }
 
+// originsReachedInLarge takes for rejudged all the origins of the groups that may have changed.
+func (w *withdrawals) originsReachedInLarge(s *Stage, origin uint32, by *tally.Row) (r reached, err error) {
+	r.direct, err = w.lendersTo(s.Number, origin)
+	r.direct.Add(origin)
+	add := func(other uint32) {
+		if !r.direct.Has(other) {
+			r.byRuns.Add(other)
+		}
+	}
+	switch {
+	case err != nil || !s.Shared && !s.Head.Thinned():
+	case by == nil || by.Role == counting.Retraction:
+		err = w.eachSharingWith(s, origin, add)
+	default:
+		err = w.withHome(s.Number, by.Seq, func(h *home) error {
+			for other := range h.withRuns {
+				add(other)
+			}
+			return nil
+		})
+	}
+	return r, err
+}
+
 // rejudgedByNext calls add with the origins whose roots in a finding are judged differently once the claim at the end has come.
 func (w *withdrawals) rejudgedByNext(finding uint64, add func(origin uint32)) error {
-	return w.withHome(finding, func(h *home) error {
-		if err := h.load(w.View, finding, w.signerTable, w.end+1); err != nil {
+	of := heldHome{finding: finding, signerTable: w.signerTable}
+	return w.withHomeSince(of, w.end, w.end, func(h *home) error {
+		if err := h.load(w.View, of, w.end+1); err != nil {
 			return err
 		}
 		claims, names := h.ChangedBy(w.end)
@@ -70,7 +100,7 @@ func rejudgedBetween(before, after *withdrawals, finding uint64, add func(origin
 
 // eachJudged calls fn with each of a finding's observations that has a run, and is neither voided nor revoked.
 func (w *withdrawals) eachJudged(finding uint64, fn func(*counting.Claim, counting.Judged)) error {
-	return w.withHome(finding, func(h *home) error {
+	return w.withHomeSince(heldHome{finding: finding, signerTable: w.signerTable}, w.end, w.end, func(h *home) error {
 		for place := range h.placeOf(w.end) {
 			root := &h.claims[place]
 			if root.Run == 0 || w.signerTable.StatusAlone(root) != counting.Stands {

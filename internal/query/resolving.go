@@ -3,6 +3,8 @@ package query
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
@@ -47,13 +49,36 @@ func (held *Sightings) add(v *View, finding, until uint64) error {
 		return err
 	}
 	held.Findings = append(held.Findings, f.ID)
-	return v.WithEvaluation(&s, v.SignerTable, func(_ *StepCache, r *Evaluation) error {
+	return v.eachEvaluation(&s, func(_ *StepCache, r *Evaluation) error {
 		built := r.Sightings(until, func(enrolment uint32, date uint64) {
 			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(v.SignerTable.Name(enrolment)), At: date})
 		})
 		held.Built = held.Built || built
+		held.thin()
 		return nil
 	})
+}
+
+// thin leaves out dates that lie within a span of any list that claim.SeenOf makes, so that they do not grow with the finding.
+// It keeps the latest, with room for a batch to take some away, and each origin's first and last of the rest.
+func (held *Sightings) thin() {
+	const mostLatest = 4 * claim.MaxSeenDates
+	if len(held.Dates) <= mostLatest {
+		return
+	}
+	slices.SortFunc(held.Dates, func(a, b claim.Sighting) int { return cmp.Or(cmp.Compare(b.At, a.At), cmp.Compare(a.Origin, b.Origin)) })
+	all, dates := slices.Compact(held.Dates), 0
+	kept, earliest := make([]claim.Sighting, 0, mostLatest), map[claim.OriginTag]claim.Sighting{}
+	for i, s := range all {
+		dates += Bit(i == 0 || s.At != all[i-1].At)
+		if _, met := earliest[s.Origin]; !met {
+			kept = append(kept, s)
+		}
+		if dates > mostLatest {
+			earliest[s.Origin] = s
+		}
+	}
+	held.Dates = slices.AppendSeq(kept, maps.Values(earliest))
 }
 
 // ResolvesDated returns an origin's resolves with one date in a finding, withdrawn ones too.

@@ -34,7 +34,9 @@ func (n *runNames) claimOf(v *View, r *tally.Row) (counting.Claim, error) {
 
 // number returns a step's claim with the numbers of its run, its report and its key.
 func (n *runNames) number(v *View, s *tally.Step) (c counting.Claim, err error) {
-	c = s.Claim
+	if c = s.Claim; !c.States() { // a retraction or a resolve only notes its parent's run
+		return c, nil
+	}
 	c.Run, err = n.ofRun(v, s.Text)
 	report, reportErr := v.Index.Digest(s.ReportRef)
 	key, keyErr := v.Index.Digest(s.KeyRef)

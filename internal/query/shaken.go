@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"slices"
 
 	"tallowreach.example/echomem/internal/counting"
@@ -15,29 +16,37 @@ import (
 func (d *StepCache) shaken(v *View, r *Evaluation, signerTable *counting.SignerTable, by tally.Retraction) (conclusions []int32, err error) {
 	reaches := true
 	if r.judgedIn[by.Finding] {
-		err = v.withKinship(by.Finding, by.Seq+1, func(k *kinship) { reaches = k.reachesAny(by.Seq) })
+		reaches, err = v.reachesAny(by.Finding, by.Seq, by.Seq+1)
 	}
 	if err != nil || !reaches {
 		return nil, err
 	}
 	origin := v.SignerTable.Origin(by.Signer)
 	if r.MayRestOn(origin, by.Finding) {
-		r.forgetAll(origin)
+		r.forget(origin)
 		conclusions = r.Resting(origin, by.Finding)
 	}
-	if r.borrowed[[2]uint64{uint64(origin), by.Finding}] {
-		r.grades = nil
+	if r.lenders.Has(origin) {
 		conclusions = r.Conclusions(func(*counting.Claim, []counting.Label) bool { return true })
 	}
 	if !r.judgedIn[by.Finding] {
 		return conclusions, nil
 	}
+	row, rowErr := v.Index.Row(by.Seq)
+	large, err := v.isLarge(by.Finding)
+	if err = cmp.Or(rowErr, err); err != nil {
+		return nil, err
+	} else if large && row.Role == counting.Retraction { // which may reach any group
+		r.long, r.remembered = nil, 0
+		conclusions = append(conclusions, r.Conclusions(func(c *counting.Claim, _ []counting.Label) bool { return c.Trace.MayRestOn(by.Finding) })...)
+		return slices.Compact(slices.Sorted(slices.Values(conclusions))), nil
+	}
 	w := withdrawals{View: v, signerTable: signerTable, end: by.Seq + 1, walks: &r.walks}
-	err = w.withHome(by.Finding, func(h *home) error {
+	err = w.withHome(by.Finding, by.Seq, func(h *home) error {
 		groups := h.reachedBy(by.Seq, origin)
 		origins := h.originsIn(groups)
 		for other := range origins.All() {
-			r.forgetAll(other)
+			r.forget(other)
 		}
 		reached := func(l counting.Label) bool {
 			_, found := slices.BinarySearch(groups, h.group(h.runs.numbers[d.runs.names[l.Run-1].digest]))

@@ -64,3 +64,49 @@ func TestLongChainsCountAsThePlainWalkDoes(t *testing.T) {
 		}
 	}
 }
+
+// Bug 7004. Each of these once made every finding go down the whole chain.
+func TestAChainIsWalkedOnceWhateverLiesBeneathIt(t *testing.T) {
+	const links = 2000
+	for name, begin := range map[string]func(w *world) (by int, first *made){
+		"a second key": func(w *world) (int, *made) { return 0, w.saw(0, "first", "") },
+		"a void": func(w *world) (int, *made) {
+			w.voidOnly(w.saw(1, "other", ""))
+			return 1, w.saw(1, "first", "")
+		},
+		"a run": func(w *world) (int, *made) { return 1, w.saw(1, "first", "job") },
+		"a run and its copy": func(w *world) (int, *made) {
+			w.saw(0, "first", "copied")
+			return 1, w.derive(1, "both", w.saw(1, "first", "copied"), w.saw(1, "first", "job"))
+		},
+		"a run and a retracted derivation": func(w *world) (int, *made) {
+			root := w.saw(1, "first", "job")
+			withdrawn := w.derive(1, "middle", root)
+			w.retract(1, withdrawn)
+			return 1, w.derive(1, "both", withdrawn, w.derive(1, "middle", root))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 2)
+			by, last := begin(w)
+			var chain []*made
+			for i := range links {
+				last = w.derive(by, fmt.Sprint("link-", i), last, w.saw(by, fmt.Sprint(i), ""))
+				chain = append(chain, last)
+			}
+			s := openPlain(t, Options{FS: disktest.New(), Dir: "data", Signers: w})
+			_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
+			must(t, err)
+			allocated := allocatedBy(func() {
+				for i := range chain {
+					f, _, err := s.Finding(chain[links-1-i].Finding())
+					must(t, err)
+					w.equal("a link's count", f.Count, 1)
+				}
+			})
+			if allocated > links*32<<10 {
+				t.Fatalf("it allocated %d KiB a link", allocated/links>>10)
+			}
+		})
+	}
+}

@@ -16,12 +16,21 @@ var (
 	seeds     = flag.Uint64("seeds", 25, "how many seeds each seeded test runs")
 )
 
+// In the worlds of the seeds from seedsOfLargeFindings on, a finding of a few steps is large, and so is read from its lists and folded.
+const seedsOfLargeFindings = 1_000_000
+
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	run := func(seed uint64) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, seed)
 		})
+	}
+	for i := range *seeds {
+		run(*firstSeed + i)
+		if i < (*seeds+2)/3 {
+			run(seedsOfLargeFindings + *firstSeed + i)
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ type world struct {
 	older bool
 	// links puts links among them.
 	links bool
+	// largeAfter, unless it is 0, makes findings of a few steps large.
+	largeAfter uint64
 
 	mu         sync.Mutex
 	enrolments []*enrolment
@@ -55,6 +57,9 @@ type made struct {
 // newWorld enrols some origins, every fourth of them twice. Every fourth seed gives a lab below the counting level.
 func newWorld(t testing.TB, seed uint64, origins int) *world {
 	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 1)), older: seed%5 == 0, byID: map[claim.ID]*made{}}
+	if seed >= seedsOfLargeFindings {
+		w.largeAfter = []uint64{2, 5, 9, 17, 3}[seed%5]
+	}
 	for i := range origins {
 		w.enrol(fmt.Sprintf("agent-%03d", i))
 	}
@@ -318,7 +323,7 @@ func (w *world) ownParents(first *made) []*made {
 
 // options makes segments and checkpoints tiny, so that small tests cross many.
 func (w *world) options(fs disk.FS) Options {
-	return Options{FS: fs, Dir: "data", Signers: w, segmentSize: 8 << 10, checkpointBytes: 16 << 10}
+	return Options{FS: fs, Dir: "data", Signers: w, segmentSize: 8 << 10, checkpointBytes: 16 << 10, largeAfter: w.largeAfter}
 }
 
 func (w *world) open(fs disk.FS) *Store { return open(w.t, w.options(fs)) }

@@ -32,7 +32,7 @@ func wordsIn(v *query.View, s *query.Stage) (map[string]word, error) {
 			if !seen || order(&c, &w.last) > 0 {
 				w.last, w.finding = c, s.Number
 			}
-			if query.Derives(&c) {
+			if c.Derives() {
 				w.conclusions = append(w.conclusions, c.Seq)
 			}
 			words[name] = w

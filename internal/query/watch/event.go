@@ -124,6 +124,9 @@ func (w *Watch) newsWithin(v *query.View, is *query.Finding, from, to *query.Sta
 	if summed, err := v.Summed(new(query.Finding), to, signerTable); err != nil || summed || from.End == to.End {
 		return 0, false, err
 	}
+	if v.Index.Large(&to.Head) {
+		return w.newsWithinLarge(v, is, from, to, signerTable)
+	}
 	err = v.WithStepCache(to, func(d *query.StepCache, n int) error {
 		r, err := d.EvaluateOnwards(v, from, n, to.End, signerTable)
 		if err != nil {
@@ -141,6 +144,18 @@ func (w *Watch) newsWithin(v *query.View, is *query.Finding, from, to *query.Sta
 	return seq, news, err
 }
 
+// newsWithinLarge is newsWithin for a finding whose step cache is folded, and so remembers no history.
+// It also looks after each claim elsewhere that may have shaken a conclusion.
+func (w *Watch) newsWithinLarge(v *query.View, is *query.Finding, from, to *query.Stage, signerTable *counting.SignerTable) (seq uint64, news bool, err error) {
+	err = v.EachChangeOf(to, from.End, func(at *query.Stage) (bool, error) {
+		then, err := v.Numbers(at, signerTable, false)
+		then.Cited = is.Cited
+		seq, news = at.End-1, w.isNews(is, &then)
+		return !news, err
+	})
+	return seq, news, err
+}
+
 // quiet has, for some large findings, a seq below which their claims make no news. Such findings may not all fit in
 // memory, so a watch that is behind reads each once for all the claims that it has yet to come to, and not once for each.
 type quiet map[uint64]uint64
@@ -148,7 +163,7 @@ type quiet map[uint64]uint64
 // lookAhead notes how far a finding makes no news after a stage, up to a seq below which the records and the drops stay as they are.
 func (w *Watch) lookAhead(v *query.View, s *query.Stage, end uint64) error {
 	const leastClaims, mostFindings = 128, 4096
-	if s.Head.Claims < leastClaims || s.Head.LastStep < s.End || len(w.quiet) == mostFindings {
+	if s.Head.Claims < leastClaims || s.Head.LastStep < s.End || len(w.quiet) == mostFindings || v.Index.Large(&s.Head) {
 		return nil
 	}
 	signerTable := v.AsOf(w.at.records)

@@ -1,0 +1,164 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/store/seqset"
+	"tallowreach.example/echomem/internal/store/tally"
+)
+
+// excerpt gathers some steps of a large finding, or of several that are joined, with all the steps below a seq that bear on them.
+// Those are the rest of their groups, and their origins' retractions. So an evaluation of an excerpt gives each claim its true status.
+type excerpt struct {
+	v   *View
+	end uint64
+	// lists has each finding's, by Claim.Member. A finding that is not large has nil, and all its steps must be added.
+	lists []*stepLists
+
+	claims []counting.Claim // in order only after complete
+	runs   runNames
+	has    seqset.Set
+	// It has the groups of the first so many names, and the retractions of the origins of the first so many claims.
+	namesDone, claimsDone int
+	originsDone           lineage.Set
+}
+
+func (v *View) newExcerpt(parts []*Stage, end uint64) (_ *excerpt, err error) {
+	x := &excerpt{v: v, end: end, lists: make([]*stepLists, len(parts))}
+	for i := 0; i < len(parts) && err == nil; i++ {
+		if v.Index.Large(&parts[i].Head) {
+			x.lists[i], err = v.listsOf(parts[i].Number, listsOfSteps)
+		}
+	}
+	return x, err
+}
+
+// add takes in a step of one of the findings, unless it has that.
+func (x *excerpt) add(member int, s *tally.Step) error {
+	if !x.has.Add(s.Seq) {
+		return nil
+	}
+	c, err := x.runs.number(x.v, s)
+	c.Member = uint8(member)
+	x.claims = append(x.claims, c)
+	return err
+}
+
+func (x *excerpt) addSeq(member int, seq uint64) error {
+	if seq >= x.end || x.has.Contains(seq) {
+		return nil
+	}
+	s, err := x.v.Index.Step(seq)
+	if err != nil {
+		return err
+	}
+	return x.add(member, &s)
+}
+
+// addList takes in a list of each finding.
+func (x *excerpt) addList(list tally.StepList) (err error) {
+	for member := 0; member < len(x.lists) && err == nil; member++ {
+		if x.lists[member] != nil {
+			err = x.lists[member].each(list, 0, func(step tally.Listed) (bool, error) { return true, x.addSeq(member, step.Seq) })
+		}
+	}
+	return err
+}
+
+// replace makes the claims those that are kept of some others, which must be complete. It returns the former number of each name.
+func (x *excerpt) replace(claims []counting.Claim, from *runNames, kept func(i int) bool) (formerNumbers []uint32) {
+	var runs runNames
+	x.claims, x.has, formerNumbers = nil, seqset.Set{}, []uint32{0}
+	adopt := func(number uint32) uint32 {
+		adopted := runs.adopt(from, number)
+		if int(adopted) == len(formerNumbers) {
+			formerNumbers = append(formerNumbers, number)
+		}
+		return adopted
+	}
+	for i, c := range claims {
+		if kept(i) {
+			c.Run, c.Report, c.Key = adopt(c.Run), adopt(c.Report), adopt(c.Key)
+			x.claims = append(x.claims, c)
+			x.has.Add(c.Seq)
+		}
+	}
+	x.runs, x.namesDone, x.claimsDone = runs, len(runs.names), len(x.claims)
+	return formerNumbers
+}
+
+// complete takes in all that bears on the claims, and puts them in order of acceptance.
+func (x *excerpt) complete() (err error) {
+	for err == nil {
+		switch {
+		case x.namesDone < len(x.runs.names):
+			x.namesDone++
+			err = x.addList(tally.ListOfName(x.runs.names[x.namesDone-1].digest))
+		case x.claimsDone < len(x.claims):
+			x.claimsDone++
+			err = x.addRetractionsOf(x.v.SignerTable.Origin(x.claims[x.claimsDone-1].Enrolment))
+		default:
+			slices.SortFunc(x.claims, bySeqOfClaim)
+			return nil
+		}
+	}
+	return err
+}
+
+func (x *excerpt) addRetractionsOf(origin uint32) (err error) {
+	if x.originsDone.Has(origin) {
+		return nil
+	}
+	x.originsDone.Add(origin)
+	for _, enrolment := range x.v.Tally.RetractorsOf(x.v.SignerTable.Name(origin)) {
+		if int(enrolment) < x.v.SignerTable.Len() {
+			err = cmp.Or(err, x.addList(tally.ListOfRetractor(enrolment)))
+		}
+	}
+	return err
+}
+
+// evaluate completes the excerpt, and returns it as a step cache with its evaluation.
+func (x *excerpt) evaluate(signerTable *counting.SignerTable) (*StepCache, *Evaluation, error) {
+	for {
+		if err := x.complete(); err != nil {
+			return nil, nil, err
+		}
+		d := &StepCache{Claims: x.claims, runs: x.runs}
+		r, err := d.evaluate(x.v, &Stage{End: x.end}, len(d.Claims), signerTable, true)
+		x.runs = d.runs // with the names of the conclusions' roots, whose groups it may lack
+		if err == nil {
+			err = x.complete()
+		}
+		if err != nil || len(x.claims) == len(d.Claims) {
+			return d, r, err
+		}
+	}
+}
+
+// groupOf returns the excerpt of one step of a large finding.
+func (v *View) groupOf(s *Stage, seq, end uint64) (*excerpt, error) {
+	x, err := v.newExcerpt([]*Stage{s}, end)
+	if err == nil {
+		err = x.addSeq(0, seq)
+	}
+	if err == nil {
+		err = x.complete()
+	}
+	return x, err
+}
+
+// evaluateOmitted returns an evaluation that has an observation which a fold omits. No conclusion is in the group of such a one.
+func (v *View) evaluateOmitted(s *Stage, seq uint64, signerTable *counting.SignerTable) (*StepCache, *Evaluation, error) {
+	x, err := v.groupOf(s, seq, s.End)
+	if err == nil {
+		err = x.addList(tally.ListOfResolves)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return x.evaluate(signerTable)
+}
