@@ -24,6 +24,7 @@ import (
 	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/tools/backup"
 	"tallowreach.example/echomem/internal/tools/load/corpus"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // A backedUp is a lab of one node behind a proxy, and a folder of its backups.
@@ -38,8 +39,6 @@ type backedUp struct {
 	published      int
 	// before, if set, is told the path of each request that the proxy is about to pass on.
 	before atomic.Pointer[func(path string)]
-	// outdated has the proxy refuse a bookmark, as the node of an earlier release does.
-	outdated atomic.Bool
 }
 
 type countingWriter struct {
@@ -67,10 +66,6 @@ func backedUpUnder(t *testing.T, authority *identity.Authority) *backedUp {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if limit := b.limit.Load(); limit > 0 && r.ContentLength > limit {
 			w.WriteHeader(http.StatusRequestEntityTooLarge)
-			return
-		}
-		if b.outdated.Load() && r.URL.Path == "/v1/backup/bookmarks" {
-			http.NotFound(w, r)
 			return
 		}
 		if before := b.before.Load(); before != nil {
@@ -260,6 +255,7 @@ func TestABackupCostsWhatIsNewAndChangesNoFile(t *testing.T) {
 }
 
 func TestABackupAndARestorePassAProxysLimit(t *testing.T) {
+	lengthy.Test(t)
 	b := newBackedUp(t)
 	b.follow(client.Relay, b.observe(8000, year(2021))[:1000]...)
 	b.limit.Store(32 << 10)

@@ -81,9 +81,9 @@ func (d *Weighing) OriginOf(i int32) uint32 { return d.v.SignerTable.Origin(d.cl
 
 func (d *Weighing) gives(i int32) bool { return givesEvidence(&d.claims[i], d.signerTable) }
 
-// givesEvidence reports whether a claim can be the first to give a piece. What a revoked enrolment signed takes no credit.
+// givesEvidence reports whether a claim can be the first to give a piece. A copy takes no credit, nor what a revoked enrolment signed.
 func givesEvidence(c *counting.Claim, signerTable *counting.SignerTable) bool {
-	return !signerTable.Revoked(c.Enrolment)
+	return c.Role != counting.Copy && !signerTable.Revoked(c.Enrolment)
 }
 
 var pieceSeed = maphash.MakeSeed()

@@ -139,26 +139,26 @@ func (x *excerpt) evaluate(signerTable *counting.SignerTable) (*StepCache, *Eval
 	}
 }
 
-// groupOf returns the excerpt of one step of a large finding.
-func (v *View) groupOf(s *Stage, seq, end uint64) (*excerpt, error) {
-	x, err := v.newExcerpt([]*Stage{s}, end)
-	if err == nil {
-		err = x.addSeq(0, seq)
+// evaluationWith returns an evaluation that has a step of some findings below a seq, and the step's place in it.
+// That is the step cache's own, unless a fold omits the step. Its group then has no conclusion, and no step of a small finding.
+func (d *StepCache) evaluationWith(v *View, r *Evaluation, parts []*Stage, seq, end uint64, signerTable *counting.SignerTable) (*StepCache, *Evaluation, int, error) {
+	if !d.Folded() || d.holds(seq) {
+		return d, r, d.below(seq), nil
 	}
-	if err == nil {
-		err = x.complete()
+	row, rowErr := v.Index.Row(seq)
+	x, err := v.newExcerpt(parts, end)
+	if err = cmp.Or(rowErr, err); err == nil {
+		err = x.addSeq(slices.IndexFunc(parts, func(s *Stage) bool { return s.Number == row.Finding }), seq)
 	}
-	return x, err
-}
-
-// evaluateOmitted returns an evaluation that has an observation which a fold omits. No conclusion is in the group of such a one.
-func (v *View) evaluateOmitted(s *Stage, seq uint64, signerTable *counting.SignerTable) (*StepCache, *Evaluation, error) {
-	x, err := v.groupOf(s, seq, s.End)
-	if err == nil {
-		err = x.addList(tally.ListOfResolves)
+	for _, c := range d.fold.resolves {
+		err = cmp.Or(err, x.addSeq(int(c.Member), c.Seq))
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	return x.evaluate(signerTable)
+	d, r, err = x.evaluate(signerTable)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	return d, r, d.below(seq), nil
 }

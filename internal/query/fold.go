@@ -30,6 +30,7 @@ type fold struct {
 	omitted   map[uint32]int
 	entangled lineage.Set
 	ownPieces ownPieces
+	resolves  []counting.Claim // with their retractions. While it omits any step, no more can be appended.
 
 	kept      int   // the claims that it had at first
 	namesDone int   // no omitted step has one of the first so many names
@@ -207,6 +208,9 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 		made.entangled.Add(signerTable.Origin(enrolment))
 	}
 	for _, c := range f.claims {
+		if c.Resolves() {
+			made.resolves = append(made.resolves, c)
+		}
 		if len(made.omitted) > 0 && f.Guards[cmp.Or(c.Run, c.Report, c.Key)] > 0 {
 			made.entangled.Add(signerTable.Origin(c.Enrolment))
 		}

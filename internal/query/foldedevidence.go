@@ -103,13 +103,8 @@ func (e *foldedEvidence) isOwn(step tally.Listed) (own bool, err error) {
 	if !own || err != nil {
 		return false, err
 	}
-	d, r := e.d, e.r
-	if !d.holds(step.Seq) {
-		if d, r, err = e.evaluateOmitted(e.stage, step.Seq, e.signerTable); err != nil {
-			return false, err
-		}
-	}
-	return r.Status(d.below(step.Seq)) == counting.Stands, nil
+	_, r, i, err := e.d.evaluationWith(e.View, e.r, []*Stage{e.stage}, step.Seq, e.stage.End, e.signerTable)
+	return err == nil && r.Status(i) == counting.Stands, err
 }
 
 // firstGiver returns the claim of the lowest id that gave the same piece as another, which may be that one.

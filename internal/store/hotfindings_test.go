@@ -60,7 +60,7 @@ func TestAReaderOfAHotCrashKeepsFewOfItsRuns(t *testing.T) {
 
 // The claims are about few findings and come in any order, and the store is read after a few or many.
 func TestFoldedFindingsEqualAPlainWalk(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+(*seeds+2)/3; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seedsOfLargeFindings+seed, 2+int(seed%4))

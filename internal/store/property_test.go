@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 var (
@@ -22,6 +23,9 @@ const seedsOfLargeFindings = 1_000_000
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	run := func(seed uint64) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			if seed > *firstSeed {
+				lengthy.Test(t)
+			}
 			t.Parallel()
 			test(t, seed)
 		})

@@ -1,4 +1,4 @@
-"""Works out every number from signed blocks and records alone, as docs/reference/counting.md tells for feature level 4."""
+"""Works out every number from signed blocks and records alone, as docs/reference/counting.md tells for feature level 5."""
 
 from collections import defaultdict
 from signed import *
@@ -8,7 +8,7 @@ class Model:
     def __init__(m, claims, records):
         m.c = {c.id: c for c in sorted(claims, key=lambda c: c.id)}
         m.enr = {r.id: r for r in records if r.kind == 2}
-        m.voids = [r for r in records if r.kind == 7]
+        m.voids = [r for r in records if r.kind in (7, 12)]
         m.gone = {
             e.id
             for e in m.enr.values()
@@ -57,7 +57,8 @@ class Model:
         return c.enrolment in m.gone
 
     def voided(m, c):
-        return any(v.name == m.origin(c) and v.since <= c.at <= v.until for v in m.voids)
+        covering = (v for v in m.voids if v.name == m.origin(c) and v.since <= c.at <= v.until)
+        return any(v.kind == 7 or c.id in v.named for v in covering)
 
     def honoured(m, r):
         return not m.revoked(r) and not m.voided(r) and m.origin(r) == m.origin(m.c[r.parents[0]])
@@ -126,7 +127,9 @@ class Model:
             ):
                 known.setdefault(n, at)
             g, left = (
-                (2, [c]) if c.kind == "observe" else (m.grade[c.id][0], [m.c[r] for r in m.grade[c.id][1]])
+                (1 if c.copy else 2, [c])
+                if c.kind == "observe"
+                else (m.grade[c.id][0], [m.c[r] for r in m.grade[c.id][1]])
             )
             if m.w[c.id]:
                 st[c.id] = m.w[c.id]
@@ -216,7 +219,7 @@ class Model:
         cited = {m.origin(r) for r in beneath(c for c in cs if c.states)}
         grounds = beneath(c for c in cs if c.kind == "derive")
         unc = {m.origin(c): (c.id, st[c.id]) for c in cs if c.states and m.origin(c) not in wit}
-        givers = [c for c in cs if c.states and not m.revoked(c)]
+        givers = [c for c in cs if c.states and not c.copy and not m.revoked(c)]
 
         def same(a, p, b, q):
             if p[1] and q[1]:
@@ -262,6 +265,7 @@ class Model:
                 open_nodes=most(lambda c: m.enr[c.enrolment].node),
                 open_methods=most(lambda c: c.method),
                 count=len(wit),
+                copies=len({m.origin(c) for c in cs if st.get(c.id) == "copied"} - set(wit)),
                 open_count=len(since),
                 nodes=len({m.enr[m.c[i].enrolment].node for i in wit.values()}),
                 methods=len(set(meth.values())),
@@ -307,7 +311,7 @@ class Model:
         groups = defaultdict(list)
         for f, s in m.said.items():
             groups[f if s.same else (find(s.subject), s.verdict, s.body)].append(f)
-        m.group, m.jev = {}, {}
+        m.group, m.jev, m.root = {}, {}, find
         for fs in groups.values():
             fs.sort(key=lambda f: (m.age(f), f))
             e = m.evaluate([c for f in fs for c in m.inf[f]]) if len(fs) > 1 else m.ev[fs[0]]

@@ -52,6 +52,8 @@ def finding_id(subject, verdict, body, same=""):
 def block(b):
     a = cbor(base64.b64decode(b["payload"]))[0]
     a += ["", b"", 0, b"", b"", "", "", 0, b"", 0, 0, 0, b""][len(a) - 13 :]
+    if a[23]:  # a copy's run, report and built_at take no part in a count
+        a[13], a[16], a[20], a[22] = "", b"", 0, 0
     c = NS(
         id=b["id"],
         raw=b,
@@ -73,6 +75,7 @@ def block(b):
         method=a[18],
         same=a[19],
         built=max(a[20], a[22]),
+        copy=bool(a[23]),
         fixed=a[24],
         seen=list(struct.iter_unpack(">4sQQ", a[25])),
         clock=int(b["id"][:16], 16),
@@ -93,6 +96,7 @@ def record(text):
         node=r.get(6),
         since=r.get(12, 0),
         until=r.get(13, 0),
+        named=ids(r.get(170, b"")),
         curator=r.get(30, False),
         fields=r,
     )

@@ -20,6 +20,7 @@ import (
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
+	"tallowreach.example/echomem/test/lengthy"
 	"tallowreach.example/echomem/test/workload"
 )
 
@@ -43,6 +44,8 @@ type Plan struct {
 	// RenewPolicy has the policy of retention signed afresh before each fault. That brings
 	// a cut, where a large store would otherwise wait until a quarter of it is due.
 	RenewPolicy bool
+	// Quick keeps the test in a plain `go test`. Any other lab makes its test a lengthy one.
+	Quick bool
 }
 
 // Lab is a cluster that a test owns. Its methods belong to the test's goroutine.
@@ -68,6 +71,9 @@ type Lab struct {
 // New runs `cluster init` and starts nothing.
 func New(t testing.TB, plan Plan) *Lab {
 	t.Helper()
+	if !plan.Quick {
+		lengthy.Test(t)
+	}
 	if plan.Binary == "" {
 		plan.Binary = Binary(t)
 	}
@@ -161,7 +167,7 @@ func (l *Lab) Command(as httpapi.Client, args ...string) *exec.Cmd {
 
 func (l *Lab) command(ctx context.Context, as httpapi.Client, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, l.Binary, args...)
-	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token)
+	cmd.Env = append(os.Environ(), "ECHOMEM_API="+as.Base, "ECHOMEM_TOKEN="+as.Token, "ECHOMEM_IMPORT_AS=mine")
 	return cmd
 }
 
@@ -182,6 +188,15 @@ func (l *Lab) output(as httpapi.Client, args ...string) ([]byte, error) {
 		return nil, fmt.Errorf("echomem %s: %w\n%s%s", strings.Join(args, " "), err, out, stderr.String())
 	}
 	return out, nil
+}
+
+// MustImport runs `import`, which has to succeed, or else to say only that the lab holds the very same report.
+func (l *Lab) MustImport(as httpapi.Client, args ...string) {
+	l.t.Helper()
+	out, err := l.Command(as, append([]string{"import"}, args...)...).CombinedOutput()
+	if err != nil && !strings.Contains(string(out), "added nothing, as named above") {
+		l.t.Fatalf("echomem import %s: %v\n%s", strings.Join(args, " "), err, out)
+	}
 }
 
 // verifiedAtOnce is small, since `verify` uses several cores itself.

@@ -1,5 +1,6 @@
 """The counting rules, from docs/reference/counting.md and docs/concepts.md alone."""
 
+import struct
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
@@ -16,9 +17,9 @@ class Claim:
         self.origin = signer.name
         self.at = micros(request.get("at") or request["default_at"])
         self.own_time = after + 1 if after else self.at
-        self.code_time = micros(request["built_at"]) + 1 if "built_at" in request else self.at
-        if "after_resolve" in request:
-            self.code_time = request["after_resolve"] + 1
+        # A time is twice a date, and one more if it is that of code.
+        self.code_time = 2 * micros(request["built_at"]) + 1 if "built_at" in request else 2 * self.at
+        self.seen = b""  # of a resolve
         self.run: str = request.get("run", "")
         self.key: str = request.get("key", "")
         self.parent_ids: list[str] = sorted(set(request.get("parents", [])))
@@ -140,7 +141,7 @@ class Reckoning:
             if c.kind != "observe" or self._is_void(c):
                 continue
             if c.run:
-                self.dates[c] = dates.setdefault(c.run, Date(max(c.at, c.code_time)))
+                self.dates[c] = dates.setdefault(c.run, Date(max(2 * c.at, c.code_time)))
             if c in self.withdrawn:
                 continue
             if c.run:
@@ -181,11 +182,21 @@ class Reckoning:
                 for r in live:
                     if r.run:
                         users[r.run].add(c.origin)
-        resolved = max((c.at for c in members if c.kind == "resolve" and c not in self.withdrawn), default=0)
-        roots = (r for c in standing for r in self._live(c))
-        return standing, len(
-            {r.origin for r in roots if (dates[r.run].time() if r.run else r.code_time) > resolved}
-        )
+        resolves = [c for c in members if c.kind == "resolve" and c not in self.withdrawn]
+        fixed = max((c.at for c in resolves if "default_at" not in c.request), default=0)
+        listed = {first for c in resolves for _, first, _ in struct.iter_unpack(">IQQ", c.seen)}
+
+        def is_open(c: Claim) -> bool:
+            """No finding here has so many dates that a resolve joins them into spans."""
+            plain = {r.code_time for r in self._live(c) if not r.run}
+            times = plain | {dates[r.run].time() for r in self._live(c) if r.run}
+            if len(plain) > 1 and not all(t % 2 for t in plain):
+                times -= plain - {max(plain)}
+                if c.at not in listed:
+                    return True
+            return any(t // 2 >= fixed if t % 2 else listed.isdisjoint((t // 2, c.at)) for t in times)
+
+        return standing, len({c.origin for c in standing if is_open(c)})
 
     def _numbers(self, members: list[Claim]) -> Json:
         standing, still_open = self._judge(members)
