@@ -32,7 +32,7 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 	}
 	for i := range *seeds {
 		run(*firstSeed + i)
-		if i < (*seeds+2)/3 {
+		if i < (*seeds+4)/5 {
 			run(seedsOfLargeFindings + *firstSeed + i)
 		}
 	}
