@@ -51,7 +51,7 @@ func TestAnItemThatFollowedARefusedOneKeepsItsID(t *testing.T) {
 	}
 }
 
-func TestADatedResolveWaitsForARefill(t *testing.T) {
+func TestAResolveWaitsForARefill(t *testing.T) {
 	p, agent := newPublisher(t, fullPeer{})
 	seen := send(t, p, agent, Draft{Claim: claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v", At: 1}})[0]
 	byFinding := func(at uint64) Draft {
@@ -59,7 +59,7 @@ func TestADatedResolveWaitsForARefill(t *testing.T) {
 	}
 	held := send(t, p, agent, byFinding(2))[0]
 	p.Doubted = func() bool { return true }
-	byParent := Draft{Claim: claim.Claim{Kind: claim.Resolve, At: 4, Parents: []claim.ID{seen.ID}}, Dated: true}
+	byParent := Draft{Claim: claim.Claim{Kind: claim.Resolve, At: 4, Parents: []claim.ID{seen.ID}}}
 	got := send(t, p, agent, byFinding(2), byFinding(3), byParent)
 	if got[0].Err != nil || got[0].ID != held.ID || !errors.Is(got[1].Err, ErrRefilling) || !errors.Is(got[2].Err, ErrRefilling) {
 		t.Errorf("one that is held gave %v, one that is not %v, and one by its parent %v", got[0].Err, got[1].Err, got[2].Err)

@@ -25,7 +25,8 @@ Two files of special cases moved or marked sightings whose node held the resolve
   A second flag says that there were several, and then the conclusion itself must be listed. `TestAConclusionWithANewRootReopensThoughItsOldRootIsDatedLater`.
 - **One span for all origins** would swallow a slow clock's regression in any hot finding. So spans are by origin, and hide only an origin whose own clock went back into its old span.
 - **A batch.** A resolve lists the items before it. One that waits for its finding to be stored would also see those after it, so their dates are taken out.
-- **A retry** would list a regression that came since. It takes the list of the held resolve that otherwise has its id. So a resolve is refused, like any request whose id rests on the disk, while that disk is in doubt.
+- **A retry** would list a regression that came since. It takes the list of the held resolve that otherwise has its id. A new one is refused while the disk is in doubt.
+- **A resolve whose parent its node lacks** lists only that parent, since the node cannot know the finding. We had not taught the history checker that, and `TestSplits` failed on such pending resolves.
 - **Expiry** kept each origin's latest sighting, as the one that could be open. It now keeps the latest open one too, and under a total each resolve that closes what later ones do not.
 - **Tools compared `resolved_at` with their own dates**: MCP to tell a repeat from a new sighting, and the importer to share one date in a pipe. The pager took a new `resolved_at` as its sign of a further resolve, which one that is dated ahead masks.
   MCP now asks whether its claim is closed, the importer goes by any resolve, and a finding shows how many `resolves` it has.

@@ -160,7 +160,8 @@ class Client:
     def resolve(self, any_id: str, body: str | None = None, *, at: datetime | None = None) -> Claim:
         """Say "this is dealt with", and how, of a finding or of an observation or derivation in it.
 
-        Only later claims are then in the finding's `open_count`. To undo it, retract the reply's id.
+        It closes the claims that the node holds. With `at`, the time of the fix, it also closes any with an
+        earlier `built_at`; a finding that has a `built_at` needs it. To undo it, retract the reply's id.
         """
         if "-" in any_id:
             return self.publish(Request("resolve", body=body, parents=[any_id], at=at))

@@ -186,6 +186,7 @@ class Group:
     members: tuple[str, ...] = ()
     """Their ids, oldest first. Only a joined watch fills it in."""
     last_at: datetime | None = None
+    resolves: int = 0
     resolved_at: datetime | None = None
     resolved_by: str | None = None
     methods: int = 0
@@ -224,6 +225,7 @@ class Finding(View):
     own_evidence: int | None = None
     withheld: bool = False
     open_count: int = 0
+    resolves: int = 0
     resolved_at: datetime | None = None
     resolved_by: str | None = None
     cited_withdrawn: int = 0

@@ -137,7 +137,7 @@ class RealNode(unittest.TestCase):
     def test_a_crash_of_an_old_build_reopens_nothing(self):
         built = datetime.now(UTC) - timedelta(hours=1)
         finding = self.ann.observe(self.subject, "v").finding
-        self.ann.resolve(finding)
+        self.ann.resolve(finding, at=datetime.now(UTC))
         self.assertEqual(self.bob.observe(self.subject, "v", built_at=built).built_at, built)
         now = self.ann.finding(finding)
         self.assertEqual((now.count, now.open_count), (2, 0))

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"tallowreach.example/echomem/test/history"
 	"tallowreach.example/echomem/test/httpapi"
@@ -33,10 +34,23 @@ func (v view) closersOf(resolves []*claim) (closers []closer) {
 			signed = c.acks[0].end
 		}
 		signing := view{model: v.model, Event: &history.Event{Node: c.node, Start: c.sent, End: signed}}
+		if v.mayBeRecovering(c.node, c.sent, signed) {
+			signing.Start = 0
+		}
 		lists := listsSightings(v.began)
 		closers = append(closers, closer{c, !lists, lists || listsSightings(v.agreement), signing, v.members(c.finding, signing.mustJoin)})
 	}
 	return closers
+}
+
+// mayBeRecovering reports whether a node may still have lacked what a lost disk or a power cut took. A read that it served shows that it did not.
+func (m *model) mayBeRecovering(node string, from, to history.Time) bool {
+	unmended := func(loss *history.Event) bool {
+		served := func(read servedRead) bool { return read.start >= loss.End && read.end <= from }
+		return loss.Start <= to && !slices.ContainsFunc(m.served[node], served)
+	}
+	cutPower := func(e *history.Event) bool { return strings.HasPrefix(e.Note, "cut the power") && unmended(e) }
+	return slices.ContainsFunc(m.diskLost[node], unmended) || slices.ContainsFunc(m.faults, cutPower)
 }
 
 func hasBuild(c *claim) bool {
@@ -85,8 +99,10 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 	return before && c.clock <= r.at
 }
 
+// mustHaveSeen is false of all claims if the node may have lacked the resolve's parent, and so not known its finding.
 func (r closer) mustHaveSeen(c *claim) bool {
-	return r.signing.mustHold(c) && (c.finding == r.finding || slices.Contains(r.reached, c.finding))
+	reached := c.finding == r.finding || slices.Contains(r.reached, c.finding)
+	return reached && r.signing.mustHold(c) && r.signing.mustHold(r.parents[0])
 }
 
 // mustCloseTime reports whether a run's time is surely that of older code, or the date of an observation that the resolve lists.
