@@ -1,5 +1,7 @@
 # 1200. Excerpts of a process that goes on after an error counted twice
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 Found by the model that fixed 740, as what that fix left, and fixed by another. With `halt_on_error=0`, one process reports two bad accesses of one function. Two agents each imported one report, and the count was 2.
 
 **Cause.** Only [leaks](../design/names-from-the-log-alone.md) had their process's run. Any other report had its own, and to change that would have made each copy of a log that 1a5a7f9 imported count anew.
@@ -50,4 +52,4 @@ In the other six the old program imports a report that the other agent's file la
 At a fixed address, or with ThreadSanitizer, which prints none, two excerpts of one process look like the logs of two containers ([752](752-runs-that-share-a-pid.md)). The heap's addresses do not help, as the same program gives the same ones.
 Each report is then a run. The remedy is one `--run` for all the parts, or to import the whole log first. `import-excerpts.txtar` holds both.
 
-Giving a fatal report its process as well was weighed again. Two machines that resume one snapshot would then count 1 for their two crashes. The case is `test/open/1200-excerpts-of-one-process-count-twice.py`.
+Giving a fatal report its process as well was weighed again. Two machines that resume one snapshot would then count 1 for their two crashes. 

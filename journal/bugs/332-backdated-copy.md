@@ -1,5 +1,7 @@
 # 332. A backdated copy of one of two runs adds to the count
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 Found by a model that tested the counts. Ada reports `job-1` and `job-2`, for a count of 1. Bo copies `job-1`, dated a second before hers. He takes that run, she
 still stands on `job-2`, and the count is 2.
 

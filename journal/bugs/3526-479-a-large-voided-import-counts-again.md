@@ -1,5 +1,7 @@
 # 3526. A large voided import counts again
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 Found by a model that tested from outside. An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they
 have expired.
 

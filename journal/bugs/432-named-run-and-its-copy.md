@@ -1,5 +1,7 @@
 # 432: An author's `--run` and another's plain import counted 2
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 **Found by** a model that tested the importers.
 
 **How it showed.** Ada imported her report with `--run job-17`, as the manual advises, and passed it on. Bo imported it as it was, and the count was

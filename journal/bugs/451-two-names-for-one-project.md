@@ -1,5 +1,7 @@
 # 451: One repository or image got two names
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 **Found by** a model that tested the importers.
 
 **How it showed.** Clones over HTTPS on 8443 and SSH on 2222 did not meet. Nor did `localhost/billing:1.4` as a report's image and as `--project`.

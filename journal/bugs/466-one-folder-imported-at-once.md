@@ -1,5 +1,7 @@
 # 466. Agents that imported one folder of logs at once counted several times
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 **Found by** a model that read the fixes and tried to break them.
 
 **How it showed.** Five agents that ran `import crashes/*.log` together got a count of 2 or 3 in most rounds, and 1 when they took turns.

@@ -1,5 +1,7 @@
 # 4734. A Go regression at the same lines stays closed
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 Found by a model that tested from outside. It is the rest of [3003](3003-a-go-regression-in-a-newer-build-stays-resolved.md). A panic comes back in a later build with the same frames and line numbers, as after a revert. Its finding stays closed unless it has a `--run`.
 
 **Cause.** Only the program's own output tells that log from the old one.
@@ -11,4 +13,4 @@ Found by a model that tested from outside. It is the rest of [3003](3003-a-go-re
 
 `--run` tells them apart.
 
-Its case is `test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py`.
+

@@ -1,5 +1,7 @@
 # 5560. An import on a refilling node resolved again
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 Found by a model that tested from outside, at de97a1f too. An unchanged file was imported again while its node refilled. Its resolve closed a regression, and its sighting reopened a fixed bug.
 
 **Cause.** The import asks after its earlier claims with a stale read, and took "not refilled yet" for "never imported". It also passed over what the node had accepted since the command began, which a refill brings.

@@ -1,5 +1,7 @@
 # 5991. A total takes a claim that stopped an import
 
+> Superseded in part by [An import says who ran the tool](../design/an-import-says-who-ran-the-tool.md).
+
 Found by a model that tried to break the fix of [5191](5191-a-claim-withdrawn-by-its-key-does-not-spend-its-run.md). A line was skipped, since it repeated a claim that a key had withdrawn. The far horizon took that claim, and the unchanged file then counted 1. Before that fix it counted at once.
 
 **Cause.** A total keeps the withdrawn claims that spend a name, and this one spends none.

@@ -1,5 +1,7 @@
 # Late copies of a run
 
+> Superseded in part by [An import says who ran the tool](an-import-says-who-ran-the-tool.md).
+
 ## The problem
 
 Of a finding's claims with one `run`, only the first origin's can stand. Expiry kept the originals of a finding's four newest runs. So an agent that imported

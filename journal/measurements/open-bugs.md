@@ -13,23 +13,13 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Loss | [1470](../bugs/1470-a-change-of-zone.md) | A machine that is carried to another zone without a drain has both copies of a 201 there, and the claim goes with that zone. | [1470](../../test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
 | Wrong answer | [3454](../bugs/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.md) ([305](../bugs/305-cloned-node.md)) | While a copy of a node's folder runs unnoticed, an answer at full `connected` lacks a claim that it acknowledged (305 rest). | [3454](../../test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py) |
-| Wrong answer | [3526](../bugs/3526-479-a-large-voided-import-counts-again.md) ([479](../bugs/479-voided-claim-returns-after-expiry.md)) | An import that was voided counts again when it is repeated, if the void covered over 10,000 claims and they have expired. | [3526](../../test/open/3526-479-a-large-voided-import-counts-again.py) |
 | Wrong answer | [4190](../bugs/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.md) | As 3502, but under a total: the resolve goes, a returning node now spares its old witnesses, and the fixed bug is open with count 2. | [4190](../../test/open/4190-under-a-total-a-returning-node-reopens-a-fixed-bug.py) |
 | Wrong answer | [302](../bugs/302-recent-snapshot.md) | Two machines that are rolled back together make a majority with two that were down, and answer without their 201. | [302](../../test/open/302-two-machines-that-are-rolled-back-together-answer.py) |
-| Wrong answer | [466](../bugs/466-one-folder-imported-at-once.md), [702](../bugs/702-piped-reports-imported-at-once.md) | Agents that race through the same files each count, with a command for each file, a long or late pipe, or an import of over an hour (old promise K25). | [466](../../test/open/466-racing-imports-each-count.py) |
-| Wrong answer | [332](../bugs/332-backdated-copy.md), [331](../bugs/331-copy-with-an-equal-time.md) | A copy of another agent's run counts as a second witness if it is backdated, or has the same time across a split, and the author has another run (old promise C14). | [332](../../test/open/332-a-backdated-copy-counts.py) |
-| Wrong answer | [432](../bugs/432-named-run-and-its-copy.md) | One file counts 2 if its copy is imported before its author imports it with `--run`. | [432](../../test/open/432-a-copy-that-comes-first-counts.py) |
 | Wrong answer | [309](../bugs/309-three-limits-of-a-fresh-answer.md) | A machine that resumes with its clocks unmoved gives 404 at full `connected` for a claim that was stored in its pause. | [309](../../test/open/309-a-machine-that-resumes-with-unmoved-clocks-answers.py) |
-| Wrong answer | [K12](../bugs/K12-a-copy-of-an-expired-report-counts.md) | Expiry forgets runs, so a late copy of an old report counts anew: in a model 11 of 120,337 findings ended higher than with no expiry, and 716 lower. | [K12](../../test/open/K12-a-copy-of-an-expired-report-counts.py) |
-| Wrong answer | [1200](../bugs/1200-excerpts-of-a-recovering-process.md), [1280](../bugs/1280-copy-of-an-old-import-across-a-split.md), [752](../bugs/752-runs-that-share-a-pid.md), [463](../bugs/463-start-of-a-long-log.md) | One process counts twice if it is imported in excerpts: with ThreadSanitizer or fixed addresses, past the 256th report, when its fatal report is imported alone, or when one part came from 0.3.0. | [1200](../../test/open/1200-excerpts-of-one-process-count-twice.py) |
-| Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
 | Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | [166](../../test/open/166-a-cut-off-nodes-relay-brings-a-claim-back.py) |
 | Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
-| Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
 | Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |
-| Wrong answer | [5991](../bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) | A total takes a claim that its key withdrew, and the unchanged file that it stopped then counts. | [5991](../../test/open/5991-a-total-takes-the-claim-that-stops-an-import.py) |
-| Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | [5560b](../../test/open/5560b-a-file-that-is-dated-ahead-does-not-wait-for-a-refill.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |

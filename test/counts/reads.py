@@ -203,7 +203,9 @@ async def check(node, m, p, base, share, order=None, asker=True):
             continue
         r = await node.get(url("/v1/next", {"prefix": p, "want": want, "limit": 100, "patience": "1s"}))
         me = node.agents[0]["name"]
-        judged = {c.subject for c in m.c.values() if c.states and not c.copy and c.verdict and m.origin(c) == me}
+        judged = {
+            c.subject for c in m.c.values() if c.states and not c.copy and c.verdict and m.origin(c) == me
+        }
         reported = lambda n: n["open_count"] or n["copies"] and not n["resolved_by"]
         ok = [
             f
