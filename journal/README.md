@@ -23,6 +23,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ## Design
 
+- [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
 - [Following every claim](design/following-every-claim.md)
 
 ### Claims and records
@@ -71,7 +72,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Expiring claims](design/expiring-claims.md) (superseded)
 - [Expiry by cuts](design/expiry-by-cuts.md)
 - [Expiry leaves the pool alone](design/expiry-leaves-the-pool-alone.md)
-- [Late copies of a run](design/late-copies-of-a-run.md)
+- [Late copies of a run](design/late-copies-of-a-run.md) (superseded)
 - [Seal, then mark](design/seal-then-mark.md)
 - [Taking old claims back](design/taking-old-claims-back.md) (superseded)
 - [Taking room back](design/taking-room-back.md) (superseded)
@@ -329,7 +330,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3309b. A stray of the last release's drop comes back](bugs/3309b-a-stray-of-the-last-releases-drop-comes-back.md)
 - [3352b. A resolve dated by its fix hides that fix](bugs/3352b-a-resolve-dated-by-its-fix-hides-that-fix.md)
 - [K1. A node drops its agents' claims before a peer has had them](bugs/K1-a-node-drops-its-agents-claims-before-a-peer-has-had-them.md)
-- [K12. A copy of an expired report counts](bugs/K12-a-copy-of-an-expired-report-counts.md)
+- [K12. A copy of an expired report counts](bugs/K12-a-copy-of-an-expired-report-counts.md) (superseded)
 - [K13. A lab that is not finalized keeps old counts](bugs/K13-a-lab-that-is-not-finalized-keeps-old-counts.md)
 - [K14. The copy of a report with a malformed address counted again](bugs/K14-a-report-with-a-malformed-address-counts-again.md)
 - [K15. A wrong clock that nobody outvotes](bugs/K15-a-wrong-clock-that-nobody-outvotes.md)
@@ -484,7 +485,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [329. Three faults in the fixes for retries](bugs/329-faults-in-the-fixes-for-retries.md)
 - [330. Conclusions miscounted](bugs/330-conclusions.md)
 - [331. A copy with an equal `at` raised half of the findings](bugs/331-copy-with-an-equal-time.md)
-- [332. A backdated copy of one of two runs adds to the count](bugs/332-backdated-copy.md)
+- [332. A backdated copy of one of two runs adds to the count](bugs/332-backdated-copy.md) (superseded)
 - [333. One claim from a fast clock tainted a healthy agent's](bugs/333-a-claim-from-next-year.md)
 - [334. What a revoked key signed raised `cited` and lowered `own_evidence`](bugs/334-revoked-claims-moved-numbers.md)
 - [335. One moved agent made `nodes` 2](bugs/335-moved-agent-raised-nodes.md)
@@ -545,7 +546,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [423. A purge said 0, with 50 deleted](bugs/423-purge-says-0.md)
 - [430: One SARIF file with a run for each build counted 2 or 3](bugs/430-one-report-with-several-runs.md)
 - [431: Importing a file again brought back what was withdrawn](bugs/431-importing-again-undoes-a-retraction.md)
-- [432: An author's `--run` and another's plain import counted 2](bugs/432-named-run-and-its-copy.md)
+- [432: An author's `--run` and another's plain import counted 2](bugs/432-named-run-and-its-copy.md) (superseded)
 - [433: A copy that differed in colour or a time's zone counted again](bugs/433-colour-or-zone-renames-a-run.md)
 - [434: A copy to which a CI step added a category or provenance counted again](bugs/434-a-ci-step-renames-a-run.md)
 - [440: Real logs and reports were joined, split or skipped](bugs/440-reports-that-were-misnamed.md)
@@ -559,7 +560,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [448: Objective-C methods lost their names](bugs/448-objective-c-methods.md)
 - [449: One crash was two findings, for gcc and for clang](bugs/449-gcc-and-clang-split-a-crash.md) (superseded)
 - [450: Listing a submodule renamed every finding](bugs/450-submodule-renames-findings.md)
-- [451: One repository or image got two names](bugs/451-two-names-for-one-project.md)
+- [451: One repository or image got two names](bugs/451-two-names-for-one-project.md) (superseded)
 - [452: A tool's name kept its version](bugs/452-tool-name-keeps-its-version.md)
 - [453: A repeated `results` member dropped results in silence](bugs/453-repeated-results.md)
 - [454: A crash that came back in a growing log was skipped](bugs/454-regression-in-a-grown-log.md)
@@ -574,7 +575,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [463: The start of a long log counted again](bugs/463-start-of-a-long-log.md)
 - [464. MCP refused a true second observation once the first witness was withheld](bugs/464-withheld-hash-refuses-a-true-witness.md)
 - [465: gcc and clang split a recursion](bugs/465-gcc-and-clang-split-a-recursion.md)
-- [466. Agents that imported one folder of logs at once counted several times](bugs/466-one-folder-imported-at-once.md)
+- [466. Agents that imported one folder of logs at once counted several times](bugs/466-one-folder-imported-at-once.md) (superseded)
 - [467. MCP's guard missed evidence that was read before it was withheld](bugs/467-guard-misses-what-was-withheld.md)
 - [470. With a node down, a pager missed an expiry and the return after it](bugs/470-pager-misses-expiry-with-a-node-down.md)
 - [471. A pager that was restarted after a fall lost the next rise](bugs/471-pager-restarted-after-a-fall.md)
@@ -832,7 +833,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [The page hid what triage needs](bugs/1044-the-page-hid-what-triage-needs.md)
 - [1120. A crowded lab stores half of its capacity in a heavy overload (open)](bugs/1120-a-crowded-lab-stores-half-in-an-overload.md)
 - [1121. A quiet publish waits where every core is full (open)](bugs/1121-a-quiet-publish-waits-on-full-cores.md)
-- [1200. Excerpts of a process that goes on after an error counted twice](bugs/1200-excerpts-of-a-recovering-process.md)
+- [1200. Excerpts of a process that goes on after an error counted twice](bugs/1200-excerpts-of-a-recovering-process.md) (superseded)
 - [1280. A copy counted again if the old program's import had not arrived](bugs/1280-copy-of-an-old-import-across-a-split.md)
 - [1300. `--moved` did nothing once the copy had been started without it](bugs/1300-moved-came-too-late.md)
 - [1301. A restart hid a full disk until the next publish](bugs/1301-a-restart-hides-a-full-disk.md)
@@ -1005,7 +1006,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [3523. Half a lab takes a claim on an expired parent](bugs/3523-half-a-lab-takes-a-claim-on-an-expired-parent.md)
 - [3524. A holder that slept says pending for good](bugs/3524-a-holder-that-slept-says-pending-for-good.md)
 - [3525. An absent node's pending claim loses its parent](bugs/3525-an-absent-nodes-pending-claim-loses-its-parent.md)
-- [3526. A large voided import counts again](bugs/3526-479-a-large-voided-import-counts-again.md)
+- [3526. A large voided import counts again](bugs/3526-479-a-large-voided-import-counts-again.md) (superseded)
 - [3527. A restored lab drops what the lost one kept](bugs/3527-a-restored-lab-drops-what-the-lost-one-kept.md)
 - [3528. A drop in the middle of a restore strands the rest](bugs/3528-a-drop-in-the-middle-of-a-restore-strands-the-rest.md)
 - [3550. A list of claims had a child and not its parent](bugs/3550-list-has-a-child-without-its-parent.md)
@@ -1253,7 +1254,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [4731. A new file's resolve is skipped](bugs/4731-a-new-files-resolve-is-skipped.md)
 - [4732. A copy under another ticket's number reopens](bugs/4732-a-copy-under-another-tickets-number-reopens.md)
 - [4733. A waiter that has left delays a finding](bugs/4733-a-waiter-that-left-delays-a-finding.md)
-- [4734. A Go regression at the same lines stays closed](bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md)
+- [4734. A Go regression at the same lines stays closed](bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) (superseded)
 - [4750. A rerun from an older copy ends a restore's hold](bugs/4750-an-older-copy-of-the-folder-ends-a-restores-hold.md)
 - [4751. A shortened copy of a panic reopened its bug](bugs/4751-a-shortened-copy-of-a-panic-reopens.md)
 - [4752. A second import makes its resolve anew after expiry](bugs/4752-an-expired-line-makes-a-files-resolve-new.md)
@@ -1316,7 +1317,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5531. The remedy for a lone node's key overwrites its settings](bugs/5531-a-lone-nodes-rekey-overwrites-its-settings.md)
 - [5532. Exports fail after a restore through a node of de97a1f](bugs/5532-exports-fail-after-a-restore-through-an-old-node.md)
 - [5533. Going back a release and forward again makes backups fail](bugs/5533-going-back-and-forward-makes-backups-fail.md)
-- [5560. An import on a refilling node resolved again](bugs/5560-an-import-on-a-refilling-node-resolves-again.md)
+- [5560. An import on a refilling node resolved again](bugs/5560-an-import-on-a-refilling-node-resolves-again.md) (superseded)
 - [5880. A pending retraction in another finding refuses a retry](bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md)
 - [5900. An import reopened a bug once its file's other lines had expired](bugs/5900-an-import-reopened-a-bug-once-other-lines-had-expired.md)
 - [5901. A refused line at the end of a round was dated anew](bugs/5901-a-refused-line-at-the-end-of-a-round-was-dated-anew.md)
@@ -1337,7 +1338,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [5965. On a refilling node, a fast resolve hid a sighting](bugs/5965-a-refilling-node-let-a-fast-resolve-hide-a-sighting.md)
 - [5966. With a node down, a joined pager holds back a fall](bugs/5966-with-a-node-down-a-joined-pager-holds-back-a-fall.md)
 - [5990. A refused first round was dated anew](bugs/5990-a-refused-first-round-was-dated-anew.md)
-- [5991. A total takes a claim that stopped an import](bugs/5991-a-total-takes-the-claim-that-stops-an-import.md)
+- [5991. A total takes a claim that stopped an import](bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) (superseded)
 - [6020. A claim that was given up stops exports again](bugs/6020-a-claim-that-was-given-up-stops-exports-again.md)
 - [6021. Expired claims pass for lost after a wipe](bugs/6021-expired-claims-pass-for-lost-after-a-wipe.md)
 - [6022. A restart forgets all but eight missing claims](bugs/6022-a-restart-forgets-all-but-eight-missing-claims.md)
