@@ -9,14 +9,21 @@ import (
 )
 
 // drain takes all the events that a watch has.
-func (r *joinedReader) drain(watch *Watch) {
-	o := r.oracle(r.claims)
+func (r *joinedReader) drain(watch *Watch) { r.takeAll(r.eventsOf(watch)) }
+
+func (r *joinedReader) eventsOf(watch *Watch) (all []*WatchEvent) {
 	for idle := false; !idle; idle = watch.Idle() {
 		events, err := watch.Step()
 		must(r.t, err)
-		for _, e := range events {
-			r.take(o, e)
-		}
+		all = append(all, events...)
+	}
+	return all
+}
+
+func (r *joinedReader) takeAll(events []*WatchEvent) {
+	o := r.oracle(r.claims)
+	for _, e := range events {
+		r.take(o, e)
 	}
 	r.equal("what the reader was told", r.told, r.due(o))
 }
@@ -39,9 +46,10 @@ func TestLinksAndAJoinedWatchOutlastCollections(t *testing.T) {
 			marked := sweep
 			marked.Meanwhile = func() { ingest(t, s, w.observe(0, pick(w.rng, "a", "s1", "s3"))) }
 			must(t, DropOnly(t.Context(), s, marked))
+			events := r.eventsOf(watch) // at once: a drop waits only seconds for its watches, and an oracle can take longer
 			before := w.oracle(w.claims)
 			w.keepOnly(w.heldBy(s))
-			r.drain(watch)
+			r.takeAll(events)
 			after, stays := w.oracle(w.claims), map[string]bool{}
 			for _, f := range after.findings {
 				stays[f.Subject] = stays[f.Subject] || f.SameAs == ""
