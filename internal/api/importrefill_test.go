@@ -24,7 +24,7 @@ func (m *refillingMesh) Status() mesh.Status {
 	return status
 }
 
-func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
+func TestAFileWaitsForTheNodesRefillUnlessItIsSaidToBeNew(t *testing.T) {
 	n := newTestNode(t)
 	regressed := n.publish(n.ann, observe("regressed", "v"))
 	old := writeLines(t, time.Now().Add(-time.Minute), toJSON(observe("fixed", "v")), toJSON(client.Request{Kind: client.Resolve, Parents: []string{regressed.ID}}))
@@ -46,8 +46,10 @@ func TestOnlyAFileFromBeforeTheNodesStartWaitsForItsRefill(t *testing.T) {
 		defer func() { _ = file.Close() }()
 		equal(t, "the import's error", im.Publish(t.Context(), wiped.ann, must(importer.Open(path, file, importer.Options{Author: importer.Mine}))), nil)
 	}
+	im.New = true
 	take(writeLines(t, time.Now(), toJSON(observe("new", "v"))))
 	equal(t, "the waits for a new file", waits, 0)
+	im.New = false
 	take(old)
 	equal(t, "the waits for an old one", waits, 1)
 	equal(t, "the fixed bug's open count", must(wiped.ann.Finding(t.Context(), fixed.Finding)).OpenCount, 0)
