@@ -48,7 +48,7 @@ func exportProof(s *session, finding, path string) error {
 	}
 	return s.answer(exported, exported.View, func() {
 		s.print("Exported a proof of count %d, with %s and %s.", exported.Count, terminal.Plural(exported.Blocks, "block"), terminal.Plural(exported.Records, "record"))
-		s.print("To check it: echomem verify %s --trust %s", path, exported.Authority)
+		s.print("To check it: echomem verify %s --trust %s --signed", path, exported.Authority)
 	})
 }
 
@@ -86,7 +86,7 @@ func readProof(path string) ([]byte, error) {
 }
 
 // verifyProof is `verify FILE`.
-func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims bool) error {
+func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims, signedOnly bool) error {
 	authority, err := proof.ParseAuthority(trust)
 	if err != nil {
 		return fmt.Errorf("--trust: %w", err)
@@ -96,6 +96,9 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims bool
 		return err
 	}
 	report, err := proof.Verify(cmd.Context(), file, authority)
+	if err == nil && signedOnly && report.Signed == nil {
+		err = errors.New("no node has signed it, so anything may have been left out")
+	}
 	if err != nil {
 		return fmt.Errorf("%s is not verified: %w", path, err)
 	}
@@ -123,6 +126,9 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims bool
 		terminal.Printf(out, "witness  %s  %s", w.ID, w.Origin)
 	}
 	printSigned(out, report.Signed)
+	if s := report.Signed; s != nil && [2]int{s.Count, s.OpenCount} != [2]int{report.Count, report.OpenCount} {
+		terminal.Printf(out, "The node counted %d, with open count %d, so it had claims that the file lacks.", s.Count, s.OpenCount)
+	}
 	terminal.Printf(out, "%s", report.Caveat)
 	for _, c := range report.Claims {
 		printProofClaim(out, c)

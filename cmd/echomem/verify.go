@@ -18,6 +18,7 @@ func newVerifyCommand() *cobra.Command {
 		dir, trust string
 		asJSON     bool
 		withClaims bool
+		signedOnly bool
 	)
 	cmd := &cobra.Command{
 		Use:   "verify {--dir NODE_DIR | FILE --trust KEY}",
@@ -30,7 +31,7 @@ func newVerifyCommand() *cobra.Command {
 		ValidArgsFunction: completeFiles,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 1 && dir == "" {
-				return verifyProof(cmd, args[0], trust, asJSON, withClaims)
+				return verifyProof(cmd, args[0], trust, asJSON, withClaims, signedOnly)
 			}
 			if len(args) == 1 || dir == "" {
 				return errors.New("give either --dir NODE_DIR, or FILE and --trust KEY")
@@ -66,7 +67,9 @@ func newVerifyCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&trust, "trust", "", "with FILE: the lab's key, which is the authority in a node's status")
 	cmd.Flags().BoolVar(&withClaims, "claims", false, "with FILE: print the text of every claim in it")
+	cmd.Flags().BoolVar(&signedOnly, "signed", false, "with FILE: refuse an unsigned proof, as releases up to 0.5.0 wrote")
 	cmd.MarkFlagsMutuallyExclusive("claims", "dir")
+	cmd.MarkFlagsMutuallyExclusive("signed", "dir")
 	cmd.MarkFlagsMutuallyExclusive("trust", "dir")
 	cmd.MarkFlagsMutuallyExclusive("trust", "data")
 	return cmd

@@ -51,6 +51,14 @@ func (v *View) RecordsBearingOn(claims map[claim.ID]claim.Claim, withLevel bool)
 	return records
 }
 
+// signedProofsLevel is the feature level from which a lab has no node that writes an unsigned proof.
+const signedProofsLevel = 5
+
+// HasOnlySignedProofs reports whether some agent was enrolled at that level. A proof cannot have its claims without its enrolment.
+func (v *View) HasOnlySignedProofs() bool {
+	return len(encodedWhere(v.records, func(r *record) bool { return r.SignedProofs })) > 0
+}
+
 // AgentThatSigned returns the agent of an enrolment, if an authority has signed that, and the agent's key a message.
 func AgentThatSigned(authority sig.PublicKey, enrolment, message, signature []byte) (Agent, error) {
 	if _, err := NewRegistry(authority).Add(enrolment); err != nil {

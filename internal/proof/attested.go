@@ -17,11 +17,17 @@ type Signed struct {
 	Node  string `json:"node"`
 	Agent string `json:"agent"`
 	client.View
+	// Count and OpenCount are the node's own. They are higher than the file's if a witness came during the export, or was left out of it.
+	Count     int `json:"count"`
+	OpenCount int `json:"open_count"`
 	// Stale is set if it was catching up.
 	Stale bool `json:"stale,omitzero"`
 }
 
-var errCountsMore = errors.New("it counts more than the node that signed it did, so something has been left out")
+var (
+	errCountsMore = errors.New("it counts more than the node that signed it did, so something has been left out")
+	errStripped   = errors.New("its lab signs every proof, so its signature has been taken off, and claims may have been too")
+)
 
 // attest returns a verified file with the node's signature.
 func attest(ctx context.Context, node *client.Client, file []byte, authority sig.PublicKey, report *Report) ([]byte, error) {
@@ -58,6 +64,6 @@ func (r *Report) takeAttestation(a *client.Attestation, authority sig.PublicKey)
 	case r.Count > a.Count || r.OpenCount > a.OpenCount:
 		return errCountsMore
 	}
-	r.Signed, r.Caveat = &Signed{Node: signer.Node, Agent: signer.Name, View: a.View, Stale: a.Stale}, signedCaveat
+	r.Signed, r.Caveat = &Signed{Node: signer.Node, Agent: signer.Name, View: a.View, Count: a.Count, OpenCount: a.OpenCount, Stale: a.Stale}, signedCaveat
 	return nil
 }

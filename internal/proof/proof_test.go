@@ -74,7 +74,7 @@ func TestOnlyTheLabsWordOnThisFileAndCountPasses(t *testing.T) {
 	}
 	p.Attestation = attestation(p, key, 2)
 	report, err := Verify(t.Context(), p.Encode(), lab.Authority.Public())
-	if s := report.Signed; err != nil || s.Node != "n1" || s.Agent != "sender" || s.Connected != 2 || s.Roster != 3 || report.Count != 1 {
+	if s := report.Signed; err != nil || s.Node != "n1" || s.Agent != "sender" || s.Connected != 2 || s.Roster != 3 || report.Count != 1 || s.Count != 2 || s.OpenCount != 2 {
 		t.Errorf("it gives %+v, signed by %+v: %v", report, s, err)
 	}
 }

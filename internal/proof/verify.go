@@ -62,16 +62,30 @@ func (r rules) FormerRules() bool {
 }
 
 // Verify checks a file against the key of a lab's authority, and counts its finding.
-func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report Report, err error) {
+func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (Report, error) {
 	p, err := Decode(file)
 	if err != nil {
-		return report, err
+		return Report{}, err
 	}
+	registry := identity.NewRegistry(authority)
+	report, err := p.recount(ctx, registry)
+	switch {
+	case err != nil:
+	case p.Attestation != nil:
+		err = report.takeAttestation(p.Attestation, authority)
+	case registry.View().HasOnlySignedProofs():
+		err = errStripped
+	}
+	return report, err
+}
+
+// recount checks all but the last line. It puts the records in an empty registry.
+func (p Proof) recount(ctx context.Context, registry *identity.Registry) (report Report, err error) {
 	claims, err := p.claims()
 	if err != nil {
 		return report, err
 	}
-	registry := identity.NewRegistry(authority)
+	authority := registry.Authority()
 	if _, err := registry.Add(p.Records...); err != nil {
 		return report, fmt.Errorf("the trusted key did not sign its records: %w", err)
 	}
@@ -97,8 +111,5 @@ func Verify(ctx context.Context, file []byte, authority sig.PublicKey) (report R
 		}
 		return nil
 	})
-	if err == nil && p.Attestation != nil {
-		err = report.takeAttestation(p.Attestation, authority)
-	}
 	return report, err
 }
