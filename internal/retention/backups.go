@@ -52,9 +52,11 @@ func (m *Machine) keepSeal(f *Facts) {
 	m.seal, m.remarked = seal{m.told.Next, at}, false
 }
 
-// AwaitsBackup reports whether some folder may lack claims that the next cut would drop. The authority's Now stands for a run into each.
+// AwaitsBackup reports whether some folder may lack claims that the next cut would drop. The operator's own Now stands for a run into each.
 func (m *Machine) AwaitsBackup(f *Facts) bool {
-	if m.told.Next == m.told.Front || m.hurried(f) || m.stillOwed(f) {
+	saysNow := m.hurried(f) || m.stillOwed(f)
+	excused := saysNow && !m.policy.Implied
+	if m.told.Next == m.told.Front || excused {
 		return false
 	}
 	return slices.ContainsFunc(f.BackupRuns, func(run manifest.BackupRun) bool { return m.expectsAnother(f, run) && !m.hasSaved(f, run.Folder) })
