@@ -19,7 +19,7 @@ We first meant to use the node's own key. But its enrolment has the node's addre
 ## Cost
 
 - The version rises, so that 0.5.0 says why it refuses the file, and does not call it altered.
-- Older proofs must verify, so a forger can still strip the signature. `verify` then exits with 0, and says that no node has signed the file. Its JSON has `"signed": null`.
+- Older proofs must verify, so at first a forger could strip the signature, and `verify` exited with 0. [That is now refused](../bugs/8550-what-a-test-of-backups-and-proofs-found.md).
 - Whoever holds an agent's key file can sign such a line, as they can a claim.
 
 Topic: Importers, agents and the page

@@ -17,7 +17,7 @@ from pathlib import Path
 
 HERE = Path(__file__).absolute().parent
 OWN_NETWORK = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
-RELEASES = {"ECHOMEM_RELEASED": "1a5a7f9", "ECHOMEM_BEFORE": "de97a1f"}
+RELEASES = {"ECHOMEM_BEFORE": "de97a1f"}
 EXPECTED, HOLDS, BROKEN = "expected failure", "holds this time", "BROKEN"
 
 
