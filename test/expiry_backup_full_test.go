@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/test/lab"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 // fullSinceItsBackup is a lab with 20 young claims, which the folder has, and old ones that have filled every disk since.
@@ -45,6 +46,7 @@ func fullSinceItsBackup(t *testing.T, nodes int) (l *lab.Lab, folder string, cla
 
 // Full disks imply --now, which once skipped the wait for backups too. So a policy dropped claims that no folder had.
 func TestFullDisksSkipTheGraceButNoBackup(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, row := range map[string]struct {
 		nodes   int
