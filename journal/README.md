@@ -1363,6 +1363,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Reviews and whole-lab checks
 
 - [Expiry reopened and lost joined bugs](bugs/1780-expiry-reopened-and-lost-joined-bugs.md)
+- [8550 to 8554. What a test of backups, proofs and the floor found](bugs/8550-what-a-test-of-backups-and-proofs-found.md)
 
 ### Tests
 
