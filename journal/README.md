@@ -214,6 +214,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Checking conclusions, resolves and expiry by cuts](design/checking-conclusions.md)
 - [Checking what an answer says of itself](design/checking-coverage.md)
 - [Checking the promises from outside](design/checking.md)
+- [CI in three lanes](design/ci-in-three-lanes.md)
 - [Corners that had no test](design/corners-that-had-no-test.md)
 - [Rules that the second tree hid](design/rules-behind-two-trees.md)
 - [Slewing a clock, and making a machine slow, in tests](design/slews-and-slow-machines.md)
