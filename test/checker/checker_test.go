@@ -368,6 +368,9 @@ func TestDoctoredHistories(t *testing.T) {
 			feed.Items[3].Seen = 2 * late
 			feed.Items = append(feed.Items, slices.Repeat(feed.Items[4:], 8)...)
 		}},
+		"a stranded claim with no policy": {checker.Keeps, func(h events) {
+			h["read"].ID, h["read"].Code, h["read"].Claims, h["read"].Note = id(10), 410, nil, httpapi.ParentExpired
+		}},
 		"a 410 with no policy":           {checker.Keeps, func(h events) { h["read"].Code, h["read"].Claims = 410, nil }},
 		"a reply with no headers":        {checker.Interface, func(h events) { h["read"].Covers = &httpapi.Coverage{} }},
 		"retracted with no cause":        {checker.Counts, func(h events) { h["read"].Claims[0].Retracted = true }},

@@ -70,6 +70,11 @@ func (k *checker) judgeRead(v view) {
 		}
 		k.judgeClaim(v, c, v.Claims[0])
 	}
+	if v.isStranded() { // the rest judges it as the 202 that it stands for
+		k.judgeStranded(v, c)
+		pending := *v.Event
+		pending.Code, v.Event = http.StatusAccepted, &pending
+	}
 	switch {
 	case v.Code == http.StatusOK:
 	case v.Other != "" && (v.Final || !v.mayHaveExpired(v.byID[v.Other])):

@@ -39,6 +39,14 @@ func (r Reply) String() string {
 	return fmt.Sprintf("%d %.600s", r.Code, bytes.TrimSpace(r.Body))
 }
 
+// ParentExpired is the type of the 410 for a stranded claim: one that is pending, and waits only for parents from before the horizon.
+const ParentExpired = "urn:echomem:parent-expired"
+
+// Stranded reports whether this is such a 410.
+func (r Reply) Stranded() bool {
+	return r.Code == http.StatusGone && bytes.Contains(r.Body, []byte(ParentExpired))
+}
+
 // Open sends a request and leaves the reply's body to the caller. header holds
 // names and values in turn.
 func (c Client) Open(ctx context.Context, method, path string, body io.Reader, header ...string) (*http.Response, error) {

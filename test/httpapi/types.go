@@ -165,6 +165,7 @@ type Status struct {
 	Reason        string `json:"reason,omitempty"`
 	Claims        int    `json:"claims"`
 	Pending       int    `json:"pending"`
+	Stranded      int    `json:"stranded,omitempty"`
 	Digest        string `json:"digest"`
 	Connected     int    `json:"connected"`
 	Roster        int    `json:"roster"`
