@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -164,5 +165,31 @@ func TestALabThatItsAgentsHaveFilledAnswersReadsAndNeedsNoGrace(t *testing.T) {
 		awaitClaims(l, 20)
 		awaitFull(agentOf(t, l, 0, 0), 0)
 		agentOf(t, l, 0, 0).publish(observation("after"))
+	})
+}
+
+func TestANodeThatIsOutOfInodesAdvisesNoDrop(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 1})
+		l.SmallDisk(0, 1<<30)
+		l.Start(0)
+		l.AwaitReady(0)
+		dir := l.NodeDir(0)
+		must(t, syscall.Mount("", dir, "", syscall.MS_REMOUNT, "nr_inodes=500"))
+		a, made := agentOf(t, l, 0, 0), 0
+		var reply httpapi.Reply
+		eventually(t, "a refusal", func() bool {
+			for os.WriteFile(filepath.Join(dir, fmt.Sprint("small-", made)), nil, 0o600) == nil {
+				made++
+			}
+			large := observation(time.Now().String())
+			large.Body = largeBody()
+			reply = a.try(http.MethodPost, "/v1/claims", large, nil)
+			return reply.Code >= http.StatusInternalServerError
+		})
+		if said := reply.String(); !strings.Contains(said, "out of inodes") || strings.Contains(said, "retain") {
+			t.Errorf("the refusal is %s", said)
+		}
 	})
 }

@@ -26,7 +26,10 @@ var (
 	ErrFailed     = errors.New("the store is out of service")
 )
 
-var errClosed = errors.New("closed")
+var (
+	errClosed   = errors.New("closed")
+	errNoInodes = fmt.Errorf("%w: its file system is out of inodes; delete other programs' small files there", ErrUnwritable)
+)
 
 // FullRemedy says what frees a full disk.
 const FullRemedy = "give it room, or have it delete old claims for good with `echomem retain --now`"
@@ -159,6 +162,9 @@ func (h *health) block(cause error) error {
 	if !disk.IsFull(cause) {
 		reason = fmt.Errorf("%w: %v", ErrUnwritable, disk.Cause(cause))
 	} else {
+		if disk.OutOfInodes(h.dir) { // a drop would free few, since the store's files are large
+			reason = errNoInodes
+		}
 		h.giveUpReserve()
 	}
 	if old := h.unwritable.Swap(&reason); old == nil || (*old).Error() != reason.Error() {
