@@ -24,6 +24,7 @@ const (
 	ProblemPending         ProblemType = "urn:echomem:pending"
 	ProblemFounded         ProblemType = "urn:echomem:founded"
 	ProblemExpired         ProblemType = "urn:echomem:expired"
+	ProblemParentExpired   ProblemType = "urn:echomem:parent-expired"
 	ProblemOutOfReach      ProblemType = "urn:echomem:out-of-reach"
 	ProblemHistoryGone     ProblemType = "urn:echomem:history-gone"
 	ProblemTooLarge        ProblemType = "urn:echomem:too-large"
@@ -58,6 +59,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemPending:         http.StatusConflict,
 	ProblemFounded:         http.StatusConflict,
 	ProblemExpired:         http.StatusGone,
+	ProblemParentExpired:   http.StatusGone,
 	ProblemOutOfReach:      http.StatusGone,
 	ProblemHistoryGone:     http.StatusGone,
 	ProblemTooLarge:        http.StatusRequestEntityTooLarge,

@@ -111,6 +111,8 @@ type Retention struct {
 	KeepCount     int
 	// Grace is how long the policy waits before its first drop, and how long a drop waits for an absent node.
 	Grace time.Duration
+	// KeepVerdict is a verdict whose sightings are kept until the far horizon, whatever their count, or "".
+	KeepVerdict string
 	Bound
 }
 
@@ -130,6 +132,8 @@ type Policy struct {
 	Grace     string    `json:"grace" doc:"How long a new policy waits before its first drop, and a drop waits for an absent node."`
 	Now       bool      `json:"now,omitzero" doc:"It was signed with --now, and so began to drop at once."`
 	SignedAt  time.Time `json:"signed_at"`
+
+	KeepVerdict string `json:"keep_verdict,omitzero" doc:"The sightings with this verdict are kept until the far horizon, whatever their count."`
 	Bound
 }
 
@@ -138,7 +142,7 @@ func (p Policy) Retention() (Retention, error) {
 	atLeast, atLeastErr := time.ParseDuration(p.AtLeast)
 	step, stepErr := time.ParseDuration(p.Step)
 	grace, graceErr := time.ParseDuration(p.Grace)
-	return Retention{p.Claims, atLeast, step, p.KeepCount, grace, p.Bound}, errors.Join(atLeastErr, stepErr, graceErr)
+	return Retention{p.Claims, atLeast, step, p.KeepCount, grace, p.KeepVerdict, p.Bound}, errors.Join(atLeastErr, stepErr, graceErr)
 }
 
 // Expiry is what a policy would let go from one node.
@@ -182,6 +186,11 @@ func (c *Client) PreviewRetain(ctx context.Context, r Retention) (Expiry, error)
 	}
 	if r.Bound != (Bound{}) || status.Policy != nil && status.Policy.Bound != (Bound{}) {
 		query.text("total", strconv.Itoa(r.Total)).text("witnesses", strconv.Itoa(r.Witnesses)).text("reach", strconv.FormatBool(r.Reach))
+	}
+	if r.KeepVerdict != "" {
+		query.text("keep_verdict", r.KeepVerdict)
+	} else if status.Policy != nil && status.Policy.KeepVerdict != "" {
+		query.text("keep_no_verdict", "true")
 	}
 	return preview[Expiry](ctx, c, "retain", query)
 }

@@ -23,7 +23,7 @@ func TestASecondWitnessGivesOneCountWhoeverHasDroppedTheFirst(t *testing.T) {
 	a.observeMany("young", 20)
 	awaitWhole(l)
 	l.Stop(2)
-	retain(l, time.Second, "--claims", "10")
+	retain(l, time.Second, "--claims", "10", "--now")
 	awaitExpired(t, l, first.ID, 0, 1)
 	l.Await("without the third", func(s httpapi.Status) bool { return s.Connected == 2 }, 0, 1)
 	agentOf(t, l, 1, 0).publish(observation("seen twice"))
@@ -112,7 +112,7 @@ func TestDrainHandsOverAnOldPendingClaim(t *testing.T) {
 	waiting := leaving.publishAs(httpapi.Pending, dated(derivation("waiting", parent.ID), 71*time.Hour))
 	old := a.observeAgo(48*time.Hour, 100)
 	a.observeMany("young", 20)
-	retain(l, time.Second, "--claims", "10")
+	retain(l, time.Second, "--claims", "10", "--now")
 	awaitExpired(t, l, old[0], 0, 1, 2)
 	child := leaving.publishAs(httpapi.Pending, derivation("child", waiting.ID))
 	l.Drain(2)
@@ -199,7 +199,7 @@ func awaitAnAbsentParent(t *testing.T, before func(agent), afterDrop func(*lab.L
 	before(a)
 	old := a.observeAgo(48*time.Hour, 100)
 	a.observeMany("young", 20)
-	retain(l, time.Second, "--claims", "10")
+	retain(l, time.Second, "--claims", "10", "--now")
 	awaitExpired(t, l, old[0], 0, 1, 2)
 	afterDrop(l)
 	l.Start(3)
@@ -241,12 +241,10 @@ func TestAPendingClaimOutlivesADiskThatIsLostAsTheHorizonPasses(t *testing.T) {
 			if retired {
 				l.Administer(0, "retire", l.Nodes[2].Name)
 			}
-			retain(l, time.Second, "--claims", "10")
+			retain(l, time.Second, "--claims", "10", "--now")
 			awaitExpired(t, l, old[0], up...)
 
-			holds := func(node int) bool {
-				return agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+waiting.ID, nil, new(httpapi.Claim)).Code == http.StatusAccepted
-			}
+			holds := func(node int) bool { return codeOf(t, l, node, waiting.ID) == http.StatusAccepted }
 			if !retired {
 				l.Start(2)
 				l.AwaitReady(2)

@@ -48,7 +48,8 @@ func awaitExpired(t *testing.T, l *lab.Lab, id string, nodes ...int) {
 	t.Helper()
 	for _, node := range nodes {
 		eventually(t, "a claim to expire", func() bool {
-			return agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+id, nil, nil).Code == http.StatusGone
+			reply := agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+id, nil, nil)
+			return reply.Code == http.StatusGone && !reply.Stranded()
 		})
 	}
 }

@@ -15,10 +15,14 @@ import (
 	"tallowreach.example/echomem/test/lab"
 )
 
-// codeOf returns what a node answers for a claim, ready or not.
+// codeOf returns what a node answers for a claim, ready or not. A stranded claim gives 202 here, since the node still holds it.
 func codeOf(t *testing.T, l *lab.Lab, node int, id string) int {
 	t.Helper()
-	return agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+id+"?stale=true", nil, nil).Code
+	reply := agentOf(t, l, node, 0).try(http.MethodGet, "/v1/claims/"+id+"?stale=true", nil, nil)
+	if reply.Stranded() {
+		return http.StatusAccepted
+	}
+	return reply.Code
 }
 
 // wantStillGone waits until some nodes agree, and wants them to say for a while that a claim has expired.
@@ -36,6 +40,11 @@ func wantStillGone(t *testing.T, l *lab.Lab, id string, nodes ...int) {
 
 // daily sets a policy whose horizon will not move again while a test runs.
 func daily(l *lab.Lab, grace time.Duration) { retain(l, grace, "--claims", "1", "--step", "24h") }
+
+// dailyDespiteAbsences is daily for a lab that must drop once while over a tenth of it is away.
+func dailyDespiteAbsences(l *lab.Lab, grace time.Duration) {
+	retain(l, grace, "--claims", "1", "--step", "24h", "--now")
+}
 
 func oldID(ago time.Duration, n int) string {
 	return fmt.Sprintf("%016x-%064x", time.Now().Add(-ago).UnixMicro(), n)
@@ -66,7 +75,7 @@ func TestNodesThatMarkAtDifferentTimesDropTheSameClaims(t *testing.T) {
 			agents[0].publish(observation("young"))
 			awaitWhole(l)
 			l.Kill(3) // so that the others wait for it once they have marked
-			daily(l, 0)
+			dailyDespiteAbsences(l, 0)
 			time.Sleep(1500 * time.Millisecond)
 			meanwhile(l, agents, second.ID)
 			l.AwaitAgreed(0, 1, 2)
@@ -116,7 +125,7 @@ func TestANodeThatComesBackJoinsNoSpans(t *testing.T) {
 	for i := 0; i < len(crowd); i += 512 {
 		a.batchAs(httpapi.Pending, crowd[i:i+512]...)
 	}
-	daily(l, time.Second)
+	dailyDespiteAbsences(l, time.Second)
 	awaitExpired(t, l, old.ID, 0, 1, 2)
 	l.Start(3)
 	wantStillGone(t, l, old.ID, l.All()...)
@@ -132,7 +141,7 @@ func TestAClaimThatACutOffNodeCitesComesBack(t *testing.T) {
 		a.publish(observation("young"))
 		awaitWhole(l)
 		l.Split(2)
-		daily(l, time.Second)
+		dailyDespiteAbsences(l, time.Second)
 		awaitExpired(t, l, old[0], 0, 1)
 		relay := agentOf(t, l, 2, 0).publishAs(httpapi.Local, relayOf(old[0]))
 		l.Heal()
@@ -208,7 +217,7 @@ func TestAStoredClaimsCopyExpiresThoughItsParentNeverCame(t *testing.T) {
 		l.Heal()
 		l.AwaitReady(others...)
 		eventually(t, "the claim to be stored", func() bool { return stores(request, &relay) })
-		l.Administer(others[0], "retain", "--claims", "1", "--step", "24h", "--grace", "1s", "--yes")
+		l.Administer(others[0], "retain", "--claims", "1", "--step", "24h", "--grace", "1s", "--yes", "--now")
 		awaitExpired(t, l, relay.ID, others...)
 		for range 2 {
 			l.Start(keeper)
@@ -251,7 +260,7 @@ func TestAHolderThatComesBackLastKeepsAPendingClaimsCopy(t *testing.T) {
 	l.Kill(append(holders, 6)...)
 	l.Wipe(6)
 	l.Start(6)
-	l.Administer(others[0], "retain", "--claims", "1", "--step", "24h", "--grace", "1s", "--yes")
+	l.Administer(others[0], "retain", "--claims", "1", "--step", "24h", "--grace", "1s", "--yes", "--now")
 	awaitExpired(t, l, old.ID, others...)
 	time.Sleep(4 * time.Second) // the node asks for its claims ever less often
 	l.Start(holders...)
@@ -276,7 +285,7 @@ func TestAFeedShowsAClaimOnceThoughItIsDroppedAndComesBack(t *testing.T) {
 	wantNext(early, first, a.publish(observation("young")))
 	awaitWhole(l)
 	l.Stop(2)
-	daily(l, time.Second)
+	dailyDespiteAbsences(l, time.Second)
 	awaitExpired(t, l, first.ID, 0, 1)
 	late := a.stream(http.StatusOK, "/v1/feed", "")
 	second := agentOf(t, l, 1, 0).publish(observation("seen twice"))

@@ -38,7 +38,7 @@ func strand(t *testing.T) (l *lab.Lab, parent httpapi.Block, relay httpapi.Claim
 	later := a.export()[0]
 	l.Stop(0)
 	l.Start(1)
-	l.Await("the relay to be pending", func(s httpapi.Status) bool { return s.Pending == 1 }, 1)
+	l.Await("the relay to be pending", func(s httpapi.Status) bool { return s.Pending+s.Stranded == 1 }, 1)
 	agentOf(t, l, 1, 0).importBlocks(later) // for some seconds after a restore, nothing leaves the pool
 	return l, parent, relay
 }
@@ -51,14 +51,14 @@ func TestADrainDoesNotHandOverWhatDamageStrandedAndTheLabLetExpire(t *testing.T)
 	l.Start(0)
 	must(t, drain.Wait())
 	l.AwaitReady(0)
-	same(t, "the status of the relay", agentOf(t, l, 0, 0).try(http.MethodGet, "/v1/claims/"+relay.ID, nil, nil).Code, http.StatusGone)
+	same(t, "the status of the relay", codeOf(t, l, 0, relay.ID), http.StatusGone)
 }
 
 func TestWhatDamageStrandedComesBackWithItsRestoredParent(t *testing.T) {
 	t.Parallel()
 	l, parent, relay := strand(t)
 	l.Start(0)
-	l.Await("the relay to leave the pool", func(s httpapi.Status) bool { return s.Pending == 0 && s.State == httpapi.Ready }, l.All()...)
+	l.Await("the relay to leave the pool", func(s httpapi.Status) bool { return s.Pending+s.Stranded == 0 && s.State == httpapi.Ready }, l.All()...)
 	l.Administer(0, "retain", "--all")
 	l.Await("the horizon to go", func(s httpapi.Status) bool { return s.Horizon == "" }, l.All()...)
 	time.Sleep(2 * time.Second) // so that nothing else has the node look at its stranded records

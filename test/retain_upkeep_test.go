@@ -4,6 +4,7 @@ package test
 
 import (
 	"net/http"
+	"strconv"
 	"testing"
 	"time"
 
@@ -106,7 +107,7 @@ func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			l := lab.Up(t, lab.Plan{Nodes: 3})
-			l.Retain(history.Policy{Claims: 10, Step: time.Second, KeepCount: 2}, 0)
+			retain(l, time.Hour, "--claims", "10", "--at-least", "0s", "--now")
 			a, away := agentOf(t, l, 0, 0), agentOf(t, l, 2, 0)
 			mistake, expiring := away.publish(observation("mistake")), away.publish(observation("cited"))
 			a.publish(observation("mistake"))
@@ -147,7 +148,7 @@ func TestARetiredNodeHandsOverWhatThePolicyKeeps(t *testing.T) {
 func TestWhatIsKeptFromBeforeTheHorizonIsCovered(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 5})
-	l.Retain(history.Policy{Claims: 10, Step: 2 * time.Second, KeepCount: 2}, 0)
+	retain(l, time.Hour, "--claims", "10", "--at-least", "0s", "--step", "2s", "--now") // or three of five would make no cut
 	a, away := agentOf(t, l, 0, 0), agentOf(t, l, 4, 0)
 	mistake := away.publish(observation("mistake"))
 	a.publish(observation("mistake"))
@@ -177,7 +178,7 @@ func TestAWitnessFromBeforeTheHorizonComesWithItsNodesWatermark(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 5})
 	const kept = 20_000 // a backlog, so that the returning node has yet to fetch the second witness
-	l.Retain(history.Policy{Claims: kept, Step: time.Second, KeepCount: 2}, 0)
+	retain(l, time.Hour, "--claims", strconv.Itoa(kept), "--at-least", "0s", "--now")
 	l.AwaitAgreed(l.All()...)
 	l.Stop(0, 1, 2)
 	first, left := agentOf(t, l, 4, 0).publishAs(httpapi.Stored, observation("one on each side")), history.Now()

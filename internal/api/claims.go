@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -73,7 +74,7 @@ func (s *server) lookUpAccepted(field, text string) (query.Resolved, error) {
 	if err == nil && held.Pending {
 		r := refuseField(client.ProblemPending, field, "the claim is pending: it waits for the ids in missing, and has no count yet")
 		r.Missing = idStrings(held.Missing)
-		return held, r
+		return held, cmp.Or(s.refuseStranded(field, &held), error(r))
 	}
 	return held, err
 }
@@ -84,6 +85,9 @@ func (s *server) getClaim(c *call, params *idParams) error {
 		return err
 	}
 	if held.Pending {
+		if err := s.refuseStranded("id", &held); err != nil {
+			return err
+		}
 		return c.reply(http.StatusAccepted, new(claimOf(&held)))
 	}
 	return c.reply(http.StatusOK, new(claimOf(&held)))

@@ -70,10 +70,14 @@ func (a *Admin) Retain(ctx context.Context, policy client.Retention) (Change, er
 	if err != nil {
 		return Change{}, err
 	}
-	if policy.Bound == (client.Bound{}) && registry.Policy().Bound == (identity.Bound{}) {
-		return a.amend(ctx, registry, policy, 0)
+	var gives identity.Unset
+	if policy.Bound != (client.Bound{}) || registry.Policy().Bound != (identity.Bound{}) {
+		gives |= identity.GivesBound
 	}
-	return a.amend(ctx, registry, policy, identity.GivesBound)
+	if policy.KeepVerdict != "" || registry.Policy().KeepVerdict != "" {
+		gives |= identity.GivesVerdict
+	}
+	return a.amend(ctx, registry, policy, gives)
 }
 
 // Amend is Retain, but the unset fields keep the values of the lab's latest policy, even one that the node has missed.
@@ -97,6 +101,9 @@ func (a *Admin) Amend(ctx context.Context, policy client.Retention, unset identi
 
 func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy client.Retention, unset identity.Unset) (Change, error) {
 	present, given := registry.Policy(), retentionOf(policy)
+	if level := registry.View().Level(); unset&identity.GivesVerdict != 0 && level < identity.VerdictLevel {
+		return Change{}, fmt.Errorf("to keep a verdict needs feature level %d, and the lab is at %d; upgrade every node, and run `echomem upgrade finalize`", identity.VerdictLevel, level)
+	}
 	record, err := a.authority.Amend(present, given, unset)
 	if err != nil {
 		return Change{}, err
@@ -108,7 +115,7 @@ func (a *Admin) amend(ctx context.Context, registry *identity.Registry, policy c
 
 func retentionOf(policy client.Retention) identity.Retention {
 	return identity.Retention{
-		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace,
+		Claims: uint64(policy.Claims), AtLeast: policy.AtLeast, Step: policy.Step, Grace: policy.Grace, KeepVerdict: claim.NormalVerdict(policy.KeepVerdict),
 		KeepCount: uint32(min(uint64(policy.KeepCount), math.MaxUint32)),
 		Bound:     identity.Bound{Total: uint64(policy.Total), Witnesses: uint32(min(uint64(policy.Witnesses), math.MaxUint32)), Reach: policy.Reach},
 	}

@@ -109,6 +109,6 @@ func (c *Collector) retreat() error {
 	c.log.Info("the horizon has gone back to none", "from", timeOf(c.Cut().Horizon))
 	c.NoteAbandoned(c.Cut().Horizon)
 	abandoned := c.Abandoned()
-	_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Abandoned = abandoned }) // or else KeepLived does
+	_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Abandoned, r.Dropping = abandoned, nil }) // or else KeepLived does
 	return c.store.SetNote(noteOf(Cut{}, nil))
 }

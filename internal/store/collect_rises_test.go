@@ -123,6 +123,44 @@ func TestATotalLeavesTheLatestFixedBugsTheirResolves(t *testing.T) {
 	w.holds(s, "any, once no node is away", false, resolves...)
 }
 
+func TestATotalKeepsEveryResolveSinceAnAbsenceBegan(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	earlier := w.resolve(1, w.observe(0, "fixed before"))
+	var resolves []*made
+	for _, subject := range numbered("fixed", 100) {
+		resolves = append(resolves, w.resolve(1, w.observe(0, subject)))
+	}
+	sweep := w.sweepPast()
+	sweep.Policy.Total, sweep.Level, sweep.Away = 20, 5, resolves[0].id.Clock()
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "those since", true, resolves...)
+	w.holds(s, "one that the absent node has", false, earlier)
+	sweep.Away = 0
+	collect(t, s, sweep)
+	w.holds(s, "any, once no node is away", false, resolves...)
+}
+
+func TestAKeptVerdictKeepsLoneSightingsUntilTheFarHorizon(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	far := w.observe(0, "far")
+	lone := w.observe(0, "lone")
+	relay, summary := w.relay(1, lone), w.derive(0, "another verdict", lone)
+	sweep := sweepTo(w.now(), 2)
+	sweep.Far, sweep.Policy.KeepVerdict = lone.id.Clock(), "exploitable"
+	ingest(t, s, w.claims...)
+	for range 2 { // the second time, the far finding is listed and dead
+		collect(t, s, sweep)
+		w.holds(s, "the lone sighting", true, lone)
+		w.holds(s, "the rest", false, far, relay, summary)
+	}
+	sweep.Far = sweep.Horizon
+	collect(t, s, sweep)
+	w.holds(s, "the lone sighting, once it is far", false, lone)
+}
+
 // One void can take all the later ones.
 func TestTheFirstResolveAfterAWitnessStays(t *testing.T) {
 	w := newWorld(t, 1, 4)

@@ -90,6 +90,9 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 // Waiting returns how many claims are pending. It needs no disk.
 func (s *Store) Waiting() int { return s.pool.Size().Blocks }
 
+// WaitingBefore is the pool's.
+func (s *Store) WaitingBefore(clock uint64) int { return s.pool.WaitingBefore(clock) }
+
 // Pooled is a pending claim. Origin signed it, on Node, and Copy is set unless it was published here or adopted.
 type Pooled struct {
 	ID           claim.ID

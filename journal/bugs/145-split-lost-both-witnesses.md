@@ -1,5 +1,7 @@
 # 145. A split lost both witnesses
 
+**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): no drop is now led while over a tenth of the lab is away. For fewer, the two histories below remain a limit.
+
 Found by a model that tested 0.2.0. Two agents saw one thing on two sides of a split that outlasted `--at-least`. Each side dropped its own as a lone claim, since each node collected when it liked.
 
 With [cuts](../design/expiry-by-cuts.md) a move waits a grace for an absent node, and a node that is behind pulls before it drops. Waiting for ever left the store unbounded in 25 labs of 30 in the model, so a longer split can still lose both.

@@ -1,5 +1,7 @@
 # 158. A node that had heard of no drop took a claim on an expired parent
 
+**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): such a claim now reads 410 `parent-expired`.
+
 Found by the model that fixed [154](154-publish-during-a-drop.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # 3524. A holder that slept says pending for good
 
+**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): a copy that is left now reads 410 `parent-expired`.
+
 Found by a model that tested from outside. A node held a pending claim's second copy, and was down while that was accepted and expired. It answers 202 for it until a purge, where the others say 410.
 
 **Cause.** To its holder a stale copy looks like the last one of a claim whose parent is on an absent disk.

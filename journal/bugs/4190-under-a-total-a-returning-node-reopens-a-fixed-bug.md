@@ -1,5 +1,7 @@
 # 4190. Under a total a returning node reopens a fixed bug
 
+**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): from level 5 every resolve since the absence began stays.
+
 Found by a model that tested from outside. As 4008, with two sightings that only the returning node had. The bug is open with a count of 2 until the next cut.
 
 **Cause.** As in 4008.

@@ -1,5 +1,7 @@
 # 5964. A kill undoes a drop that readers have seen
 
+**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): the manifest now has the cut before the drop shows.
+
 Found by a model that tested from outside. With each flush delayed by 200 ms, a lone node gave 410 for an old claim, and was killed at once. After its start the claim gave 200 for a whole grace, and the status had no horizon. Nothing is lost. de97a1f does the same.
 
 **Cause.** Readers see a drop before it is durable, as in [381](381-watch-after-an-undone-drop.md).

@@ -104,7 +104,7 @@ func acceptedSoFar(nodes []httpapi.Node, statuses []httpapi.Status) []float64 {
 // collected reports whether a node with a horizon has moved it, or holds less than it did.
 func collected(before, after []httpapi.Status) bool {
 	return !slices.EqualFunc(before, after, func(a, b httpapi.Status) bool {
-		return b.Horizon == "" || a.Horizon == b.Horizon && a.FarHorizon == b.FarHorizon && a.Claims <= b.Claims && a.Pending <= b.Pending
+		return b.Horizon == "" || a.Horizon == b.Horizon && a.FarHorizon == b.FarHorizon && a.Claims <= b.Claims && a.Pending+a.Stranded <= b.Pending+b.Stranded
 	})
 }
 

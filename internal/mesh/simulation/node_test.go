@@ -161,7 +161,7 @@ func (n *node) kill() {
 	n.machine, n.paused, n.deferred = nil, false, nil
 	s := n.store
 	n.store = newStore(n, s.log[:s.flushed+n.w.rand.IntN(len(s.log)-s.flushed+1)])
-	n.store.cut, n.store.adopted, n.store.waited = s.cut, s.adopted, s.waited
+	n.store.cut, n.store.announced, n.store.adopted, n.store.waited = s.cut, s.announced, s.adopted, s.waited
 	n.store.frames, n.store.dictionaries = s.frames, s.dictionaries
 	for _, c := range slices.Sorted(maps.Keys(s.pool)) {
 		n.store.hold(c, 0)

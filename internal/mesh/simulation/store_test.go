@@ -41,8 +41,10 @@ type memStore struct {
 	// folded is the position up to which the nodes of ids are known to count claims.
 	folded uint64
 	// cut is the node's, and adopted the pending claims that it keeps for good.
-	cut     retention.Cut
-	adopted map[int32]bool
+	cut retention.Cut
+	// announced is the cut in its manifest.
+	announced retention.Cut
+	adopted   map[int32]bool
 	// waited lists those of its own that it has accepted after a wait.
 	waited []int32
 	// laterErr, if set, is what a full store gives when it is tried again.

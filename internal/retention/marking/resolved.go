@@ -15,6 +15,33 @@ type farResolve struct {
 	finding uint64
 }
 
+// keepsResolve reports whether a far resolve with a clock may stay for a node that is away.
+func (f *Far) keepsResolve(clock uint64) bool {
+	if f.ResolvedSince != 0 {
+		return clock >= f.ResolvedSince
+	}
+	return f.Resolved > 0
+}
+
+// KeptForAbsent returns about how many claims stay only for Far.ResolvedSince.
+func (m *Marking) KeptForAbsent() uint64 { return m.far.forAbsent }
+
+// keepAllResolved keeps each resolve whose finding is closed.
+func (m *Marking) keepAllResolved(ctx context.Context, claims Claims, all []farResolve) error {
+	doomed := m.Doomed.Len()
+	for i := range all {
+		if !m.Doomed.Contains(all[i].Seq) {
+			continue
+		}
+		if err := cmp.Or(ctx.Err(), m.keepIfClosed(claims, &all[i])); err != nil {
+			return err
+		}
+	}
+	err := m.finishWork(ctx, claims)
+	m.far.forAbsent = doomed - m.Doomed.Len()
+	return err
+}
+
 // mostOfAResolved bounds the claims that one finding takes of Far.Resolved, and so the work of finding that it has too many.
 const mostOfAResolved = 256
 

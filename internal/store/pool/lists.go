@@ -2,6 +2,7 @@ package pool
 
 import (
 	"hash/maphash"
+	"math"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
@@ -20,12 +21,18 @@ type lists struct {
 	topics  []topic         // by slot, and apart from the entries so that a search is quick
 	// inTransit is by slot too, since an entry has no byte to spare.
 	inTransit []bool
+	// awaits has, by slot, the second in which the parent that an entry is listed under was dated, or else noParent.
+	awaits []uint32
 
 	charged  int64
 	stored   int64 // bytes of live blocks
 	accounts []account
 	byOrigin map[string]uint32
 }
+
+const noParent = math.MaxUint32
+
+func secondOf(clock uint64) uint32 { return uint32(min(clock/1e6, noParent)) }
 
 // poolKey is a keyed hash of an id. Whoever finds an entry by it checks the block's id.
 type poolKey uint64
@@ -63,6 +70,7 @@ func (p *lists) shrink() {
 
 func (p *lists) reset() {
 	p.entries, p.topics, p.inTransit, p.slots = entries{}, []topic{noTopic}, []bool{false}, 1
+	p.awaits = []uint32{noParent}
 	p.byID, p.waiting = hashtable.Table{Tight: true}, hashtable.Table{Tight: true}
 }
 
@@ -97,6 +105,7 @@ func (p *lists) add(o *Orphan, position blocklog.Position) Slot {
 	slot := p.occupy()
 	if slot == p.slots {
 		p.slots, p.topics, p.inTransit = p.slots+1, append(p.topics, noTopic), append(p.inTransit, false)
+		p.awaits = append(p.awaits, noParent)
 	}
 	p.inTransit[slot] = o.InTransit
 	e := p.entry(slot)
@@ -115,7 +124,7 @@ func (p *lists) remove(slot Slot) {
 	if a := &p.accounts[e.account]; a.charged == 0 {
 		a.latest = [2]uint64{}
 	}
-	p.topics[slot], p.inTransit[slot] = noTopic, false
+	p.topics[slot], p.inTransit[slot], p.awaits[slot] = noTopic, false, noParent
 	p.vacate(slot)
 }
 
@@ -133,7 +142,7 @@ func (p *lists) park(slot Slot, missing []claim.ID) {
 	}
 	e := p.entry(slot)
 	e.parent = p.key(&missing[len(missing)-1]).tag()
-	e.next = p.makeFirst(slot)
+	e.next, p.awaits[slot] = p.makeFirst(slot), secondOf(missing[len(missing)-1].Clock())
 }
 
 // makeFirst makes an entry the first that waits for its parent, and returns the one that was.
@@ -144,7 +153,7 @@ func (p *lists) makeFirst(slot Slot) Slot {
 }
 
 func (p *lists) makeReady(slot Slot) {
-	p.entry(slot).next = 0
+	p.entry(slot).next, p.awaits[slot] = 0, noParent
 	p.ready = append(p.ready, slot)
 }
 
@@ -156,6 +165,7 @@ func (p *lists) arrived(id *claim.ID) {
 	var oldest Slot
 	for slot := Slot(p.waiting.Take(p.key(id).tag(), hashtable.ByTag)); slot != 0; {
 		e := p.entry(slot)
+		p.awaits[slot] = noParent
 		e.next, oldest, slot = oldest, slot, e.next
 	}
 	if oldest != 0 {
