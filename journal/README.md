@@ -24,6 +24,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ## Design
 
 - [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
+- [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Following every claim](design/following-every-claim.md)
 
 ### Claims and records
