@@ -14,18 +14,19 @@ These are CPU seconds on 32 busy virtual cores. Other work kept the machine's lo
 | Lint and compiling, which took 64 s | 1,020 |
 | The long test, until it failed after 441 s of its usual 550 to 730 | 3,150 |
 | `./test` | 2,830 |
+| Planted bugs | 1,830 |
 | The other packages that go by the clock | 640 |
 | The simulation of 1,000 nodes, on four seeds | 850 |
 | `internal/store`, each test in a process of its own | 880 |
-| A plain `go test ./...`, now | 620 |
+| A plain `go test ./...`, now | 620, or 800 with linking |
 | Archives for two architectures | 170 |
 
-With estimates for the other simulations, the race detector and the planted bugs, the whole is about 22,000 s, or 11.5 minutes of all 32 cores. So the lanes cannot get far under 13 minutes without less work.
+With estimates for the other simulations and the race detector, the whole is about 22,000 s, or 11.5 minutes of all 32 cores. So the lanes cannot get far under 13 minutes without less work.
 
 ## Options
 
 **Two halves of the machine** ([patch](../paths/ci-on-two-halves-of-the-machine.patch)). The long test had 16 cores. All other tests but the simulations and the store's races had the rest, with packages at niceness 5 and three loaded nodes to a core.
-It was ended after 13 minutes. The second half had 100 to 300 runnable threads, some of them other work's. Eight tests of `internal/mesh` under the race detector timed out, as did two upgrades and `TestManyOrphans`.
+It was ended after 13 minutes. The second half had 100 to 300 runnable threads, some of them other work's. Nine tests of `internal/mesh` under the race detector failed, as did two upgrades and `TestManyOrphans`.
 The wrong guess was that unit tests are cheap and can yield. They compiled inside the lane, the store alone needs 15 minutes of a core, and a test that yields still has its deadlines.
 
 **Three lanes, split by whether a test reads the clock.** This was chosen.
@@ -36,7 +37,9 @@ The wrong guess was that unit tests are cheap and can yield. They compiled insid
   The wait is where the load starts, since `lab.New` cannot know whether there will be one.
 - The long test has 20 cores at a raised priority, and the real lane has the last 20, so eight are shared. [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) found that it needs 13.
 
-In one run of this, before the last point, the other packages took 227 s and `./test` 574 s. Neither had a time-out on starved cores, though most loaded labs failed on one disagreement with the checker. One test under the race detector lost a link.
+In one run of this, before the last point, the other packages took 227 s, `./test` 574 s and then the planted bugs 219 s. No lab of theirs timed out, though most loaded ones failed on open counts that the checker had wrong.
+One test under the race detector lost a link. That stage took 856 s, since `internal/api` runs its tests one after another, so those are now dealt to four processes.
+The background lane got little beside the other work, and had not finished when the run was ended after 17 minutes.
 The long test failed with "the horizon stays", as it had that day under the old script and the first option. Giving it 20 cores ahead of the rest is the answer to that, and is untried.
 
 **Idle priority is not free of clocks.** That run found two cases.
