@@ -174,7 +174,8 @@ func TestRunsThatNobodySharesTakeNoWalk(t *testing.T) {
 func TestAnExplanationReadsFewOfItsSubjectsNotes(t *testing.T) {
 	const notes = 20_000
 	w := newWorld(t, 1, 4)
-	options := w.options(disktest.New())
+	fs := disktest.New()
+	options := w.options(fs)
 	options.KeepPlain = func() bool { return true } // with the reopening, so that nothing else allocates
 	s := open(t, options)
 	note := func(by int, body string) *made {
@@ -186,7 +187,7 @@ func TestAnExplanationReadsFewOfItsSubjectsNotes(t *testing.T) {
 	}
 	ingest(t, s, all...)
 	must(t, s.Close())
-	s = open(t, options)
+	s, _ = countReads(t, fs, options) // with no scrubber, which would begin to allocate after 2 s
 	for _, c := range []struct {
 		of      *made
 		similar int
