@@ -24,20 +24,63 @@ send_agent() {
 	send "lab/nodes/$2/agents/$1.key" "$2" "/var/lib/echomem/agents/$1.key" 'chown echomem:'
 }
 
+# prepare_machine MACHINE installs the program, the unit and the account. It refuses a machine whose node's folder, which may be
+# a mounted disk, has anything in it. The folder `installing` there marks an installation that was cut short.
+prepare_machine() {
+	ssh "root@$1" '
+		if ! test -d /var/lib/echomem/installing && ls -A /var/lib/echomem 2>/dev/null | grep -qvx lost+found; then
+			echo "/var/lib/echomem is not empty" >&2; exit 1
+		fi
+		id echomem >/dev/null 2>&1 || useradd --system --home-dir /var/lib/echomem echomem' </dev/null &&
+		send_program "$1" && send deploy/echomem.service "$1" /etc/systemd/system/echomem.service 'chmod 644'
+}
+
+# receive_folder MACHINE unpacks a node's folder from its input, and sets it aside on the node's disk.
+receive_folder() {
+	ssh "root@$1" '
+		umask 077 && mkdir -p /var/lib/echomem/installing && cd /var/lib/echomem && rm -rf installing/new && mkdir installing/new || exit
+		tar -C installing/new -xz && { test -e installing/new/node.key || mv installing/new/node.key.moving installing/new/node.key; } && exit
+		rm -rf installing/new
+		ls -A | grep -qvx -e lost+found -e installing || rmdir installing /var/lib/echomem 2>/dev/null
+		exit 1'
+}
+
+# start_received MACHINE puts that folder in place, and starts its node. The key goes last: a folder that has it is whole, and may have run.
+start_received() {
+	ssh "root@$1" '
+		cd /var/lib/echomem && chown -R echomem: . && chmod 700 . || exit
+		if test -e node.key; then
+			cmp node.key installing/new/node.key || exit
+		else
+			for path in installing/new/*; do
+				test "$path" = installing/new/node.key || { rm -rf "./${path##*/}" && mv "$path" .; } || exit
+			done
+			sync -f . && mv installing/new/node.key . && sync -f . || exit
+		fi
+		systemctl enable --now echomem && rm -rf installing'
+}
+
 # install_node NODE installs the program, the unit and the bundle in lab/nodes/NODE, and starts the node.
-# It refuses a machine that has a node. The file `installing` marks one whose installation was cut short.
 install_node() (
 	set -o pipefail
-	send_program "$1" || exit
-	send deploy/echomem.service "$1" /etc/systemd/system/echomem.service 'chmod 644' || exit
-	tar -C "lab/nodes/$1" -cz . | ssh "root@$1" '
-		if test -e /var/lib/echomem && ! test -e /var/lib/echomem/installing; then echo "/var/lib/echomem exists already" >&2; exit 1; fi
-		rm -rf /var/lib/echomem.new && mkdir -m 700 /var/lib/echomem.new && tar -C /var/lib/echomem.new -xz' || exit
+	prepare_machine "$1" && tar -C "lab/nodes/$1" -cz . | receive_folder "$1" && start_received "$1"
+)
+
+# move_node FROM TO [HOST:PORT] moves the node on one machine to an empty one, where peers dial it at the new address, if one is given.
+# The old folder loses its node.key before the copy starts, so that it can never run beside the new one.
+move_node() (
+	set -o pipefail
+	[[ ${3-:1} =~ ^[][A-Za-z0-9.:_-]*:[0-9]+$ ]] || { echo "the address must be HOST:PORT" >&2 && exit 1; }
+	[[ $1 != "$2" ]] || { echo "move_node needs two machines" >&2 && exit 1; }
+	prepare_machine "$2" || exit
 	ssh "root@$1" '
-		id echomem || useradd --system --home-dir /var/lib/echomem echomem
-		touch /var/lib/echomem.new/installing && chown -R echomem: /var/lib/echomem.new && sync -f /var/lib/echomem.new &&
-		{ test -e /var/lib/echomem || mv -T /var/lib/echomem.new /var/lib/echomem; } && cmp /var/lib/echomem/node.key - &&
-		systemctl enable --now echomem && rm -rf /var/lib/echomem.new /var/lib/echomem/installing' <"lab/nodes/$1/node.key"
+		cd /var/lib/echomem && systemctl disable --now echomem &&
+		{ test -e node.key.moving || mv node.key node.key.moving; } && sync -f .' || exit
+	ssh "root@$1" 'tar -C /var/lib/echomem --exclude ./lost+found -cz .' | receive_folder "$2" || exit
+	if [[ -n ${3-} ]]; then
+		ssh "root@$2" "sed -i -E \"s/^[[:space:]]*peer[[:space:]]*=.*/peer = '$3'/\" /var/lib/echomem/installing/new/settings.toml" || exit
+	fi
+	start_received "$2" && ssh "root@$1" 'rm /var/lib/echomem/node.key.moving'
 )
 
 # setting_of NODE NAME prints a text from the node's settings, or nothing if it is not set.

@@ -41,7 +41,6 @@ func TestALabOfNamedMembersFoundsNothingEvenWithANewKey(t *testing.T) {
 		l.Start(0)
 		l.Await("listening", listening, 0)
 		rekey(t, l, 1)(1)
-		must(t, os.Remove(filepath.Join(l.NodeDir(1), "await-found"))) // which only the first bundle has
 		l.Start(1)
 		wantUnfounded(t, l, 0, 1)
 		l.Found(0)

@@ -40,7 +40,7 @@ func wantFoundRefused(t *testing.T, l *lab.Lab, node int, key, why string) {
 func TestFoundersFromTheirBundlesBeginNoSecondLab(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.New(t, lab.Plan{Nodes: 2, Init: []string{"--no-found"}})
+		l := lab.New(t, lab.Plan{Nodes: 2, Unfounded: true})
 		key, other := filepath.Join(l.Dir, "authority.key"), lab.New(t, lab.Plan{Nodes: 1})
 		installs := []func(){copyAside(t, l.NodeDir(0)), copyAside(t, l.NodeDir(1))}
 		l.Start(0, 1)
@@ -71,10 +71,9 @@ func TestFoundersFromTheirBundlesBeginNoSecondLab(t *testing.T) {
 	})
 }
 
-func TestALabThatStartsLateWaitsToBeFounded(t *testing.T) {
+func TestANewLabWaitsToBeFounded(t *testing.T) {
 	t.Parallel()
-	l := lab.New(t, lab.Plan{Nodes: 1, Binary: lab.SkewableBinary(t)})
-	l.Skew(0, 11*time.Minute)
+	l := lab.New(t, lab.Plan{Nodes: 1, Unfounded: true})
 	l.Start(0)
 	wantUnfounded(t, l, 0)
 	a := agentOf(t, l, 0, 0)
@@ -86,7 +85,7 @@ func TestALabThatStartsLateWaitsToBeFounded(t *testing.T) {
 	l.Await("ready", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Claims == 1 }, 0)
 }
 
-// The lab founded itself, so only its node knows that this would be a second time.
+// Nothing beside the key says that the lab was founded, so only its node knows that this would be a second time.
 func TestAWipedLabIsFoundedOnlyAgain(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 1})

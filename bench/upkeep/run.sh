@@ -25,7 +25,10 @@ stop() {
 	wait "$node"
 }
 
-[[ -d $lab ]] || "$program" cluster init --dir "$lab" --nodes 3 --agents-per-node 1333 --port "$port" >/dev/null
+if [[ ! -d $lab ]]; then
+	"$program" cluster init --dir "$lab" --nodes 3 --agents-per-node 1333 --port "$port" >/dev/null
+	touch "$lab"/nodes/n000{0,1,2}/founded
+fi
 serve "$others" "$lab/nodes/n0001"
 serve "$others" "$lab/nodes/n0002"
 serve "$eight" "$lab/nodes/n0000"

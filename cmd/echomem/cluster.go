@@ -21,13 +21,15 @@ func newClusterCommand() *cobra.Command {
 	return commandGroup("cluster", "Make a lab, or run its nodes on this machine", newClusterInitCommand(), newClusterUpCommand())
 }
 
+const oneSiteHelp = "say that all hosts are in one site, so that a 201 need outlast only a host; several hosts need this or zones"
+
 // labFlags describe a lab that is to be made.
 type labFlags struct {
 	dir       string
 	plan      cluster.Plan
 	members   string
 	authority string
-	noFound   bool
+	oneSite   bool
 }
 
 func (f *labFlags) addTo(cmd *cobra.Command) {
@@ -38,6 +40,7 @@ func (f *labFlags) addTo(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.AgentsPerNode, "agents-per-node", cluster.DefaultAgentsPerNode, "how many agents on each node")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", []string{cluster.DefaultHost}, "the hosts to which the nodes are dealt in turn")
 	flags.StringSliceVar(&f.plan.Zones, "zones", nil, "the zones to which the hosts are dealt in turn; with two or more, the lab requires zones")
+	flags.BoolVar(&f.oneSite, "one-site", false, oneSiteHelp)
 	flags.IntVar(&f.plan.Port, "port", cluster.DefaultPort, "the first port; each node takes two")
 	flags.BoolVar(&f.plan.APIOnHosts, "api-on-hosts", false, "serve each API on its node's host and not on loopback; tokens then cross the network as plain HTTP")
 	flags.StringVar(&f.members, "members", "", "in place of numbered nodes, "+membersHelp)
@@ -72,11 +75,9 @@ func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
 			return nil, err
 		}
 	}
-	lab, err := found(f.dir, founders, authority)
+	lab, err := found(f.dir, founders, authority, cluster.Sites(f.oneSite))
 	if err == nil && f.authority != "" {
 		err = lab.AwaitRestore()
-	} else if err == nil && (f.members != "" || f.noFound) {
-		err = lab.AwaitFound()
 	}
 	if err != nil {
 		return nil, err
@@ -112,20 +113,21 @@ func newClusterInitCommand() *cobra.Command {
 		Use:   "init --dir D {--nodes N | --members FILE}",
 		Short: "Make a lab's keys and a folder for each node; start nothing",
 		Long: "Make a lab's keys and a folder for each node; start nothing.\n\n" +
-			"With --members the nodes wait for `echomem found`, and with --authority for `echomem restore`.\n" +
-			"Numbered nodes, which are for trials, found the lab themselves if they first start within 10 minutes.",
+			"A lab on several hosts needs a zone for each, or --one-site.\n" +
+			"The nodes wait for `echomem found`, or with --authority for `echomem restore`.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, err := flags.found(cmd.OutOrStdout())
 			if err == nil && flags.authority != "" {
 				terminal.Printf(cmd.OutOrStdout(), "Start the nodes, and then run `echomem restore`. Until then they answer no reads.")
-			} else if err == nil && (flags.members != "" || flags.noFound) {
+			} else if err == nil {
 				terminal.Printf(cmd.OutOrStdout(), "Start the nodes, and then run `echomem found`. Until then they answer no reads.")
 			}
 			return err
 		},
 	}
-	cmd.Flags().BoolVar(&flags.noFound, "no-found", false, "have numbered nodes wait for the found command too, so that installing them again can never begin a second lab")
+	cmd.Flags().Bool("no-found", true, "does nothing, since every lab waits to be founded; scripts for 0.5.0 give it")
+	cobra.CheckErr(cmd.Flags().MarkHidden("no-found"))
 	flags.addTo(cmd)
 	return cmd
 }

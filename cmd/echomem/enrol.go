@@ -37,7 +37,7 @@ func newEnrolNodeCommand() *cobra.Command {
 		flags                   enrolFlags
 		peer, zone, membersFile string
 		agents                  []string
-		ephemeral               bool
+		ephemeral, oneSite      bool
 	)
 	cmd := &cobra.Command{
 		Use:   "node {NAME --peer HOST[:PORT] --agents A,B | --members FILE}",
@@ -63,12 +63,13 @@ func newEnrolNodeCommand() *cobra.Command {
 		for i := range members {
 			members[i].Ephemeral = ephemeral
 		}
-		done, err := admin.EnrolNodes(s.ctx, members, cmp.Or(flags.out, flags.bundlesDir()), flags.replace)
+		done, err := admin.EnrolNodes(s.ctx, members, cmp.Or(flags.out, flags.bundlesDir()), flags.replace, cluster.Sites(oneSite))
 		return done, func() { s.printBundles(done.Nodes) }, err
 	}
 	flags.addTo(cmd)
 	cmd.Flags().StringVar(&peer, "peer", "", "where other nodes will dial it (default port 7401); its API is on loopback, one port below")
 	cmd.Flags().StringVar(&zone, "zone", "", "its site; with --replace the default is the zone that it had")
+	cmd.Flags().BoolVar(&oneSite, "one-site", false, oneSiteHelp+", unless the lab has said so before")
 	cmd.Flags().BoolVar(&ephemeral, "ephemeral", false, "for machines that may vanish: they have no vote, and permanent nodes keep their claims")
 	cmd.Flags().StringSliceVar(&agents, "agents", nil, "the names of its agents")
 	cmd.Flags().StringVar(&membersFile, "members", "", membersHelp)

@@ -52,8 +52,9 @@ func startClusterUnder(t *testing.T, plan cluster.Plan, authority *identity.Auth
 	plan.Port = port
 	members, err := plan.Members()
 	must(t, err)
-	lab, err := cluster.Found(t.TempDir(), members, authority)
+	lab, err := cluster.Found(t.TempDir(), members, authority, cluster.OneSite)
 	must(t, err)
+	must(t, lab.BeginInPlace())
 	processes, err := lab.StartAll(lab.Nodes, cluster.Launch{Binary: binary})
 	must(t, err)
 	t.Cleanup(func() { must(t, cluster.StopAll(processes)) })

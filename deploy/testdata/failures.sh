@@ -36,6 +36,32 @@ FAILS=enable install_node rack1 && echo "FAIL: a node that did not start was ins
 succeeds install_node rack1
 keeps "$rack1/var/lib/echomem" install_node rack1
 
+# A disk that is mounted for the node is empty but for lost+found.
+rack3=$MACHINES/rack3/var/lib/echomem rack4=$MACHINES/rack4/var/lib/echomem
+cp -r lab/nodes/rack1 lab/nodes/rack3
+echo "peer = 'old:1'" >lab/nodes/rack3/settings.toml
+mkdir -p "$rack3/lost+found" "$rack4/lost+found"
+echo stray >"$rack3/other"
+keeps "$rack3" install_node rack3
+rm "$rack3/other"
+CUT=100 IN=tar keeps "$rack3" install_node rack3
+succeeds install_node rack3
+succeeds cmp "$rack3/node.key" lab/nodes/rack3/node.key
+
+# However a move ends, at most one folder has a key to start with, and a second try finishes it.
+keeps "$rack3" move_node rack3 rack1
+keeps "$rack3" move_node rack3 rack4 'new;:2'
+FAILS=disable keeps "$rack3" move_node rack3 rack4
+CUT=100 IN=-xz keeps "$rack4" move_node rack3 rack4
+succeeds test ! -e "$rack3/node.key"
+FAILS=enable move_node rack3 rack4 new:2 && echo "FAIL: a node that did not start was moved" && failed=1
+echo 'taken since' >"$rack4/agents/operator.key"
+succeeds move_node rack3 rack4 new:2
+succeeds cmp "$rack4/node.key" lab/nodes/rack3/node.key
+succeeds test "$(cat "$rack4/settings.toml" "$rack4/agents/operator.key")" = "peer = 'new:2'"$'\ntaken since'
+succeeds test -z "$(find "$rack3" "$rack4" -name 'node.key*' ! -path "$rack4/node.key" -o -name installing)"
+keeps "$MACHINES/rack5/var/lib/echomem" move_node rack3 rack5
+
 CUT=12 keeps "$rack1/usr/local/bin/echomem" send_program rack1
 succeeds send_program rack1
 CUT=12 keeps "$rack1/var/lib/echomem/agents/operator.key" send_agent operator rack1

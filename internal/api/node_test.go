@@ -12,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/release"
 )
 
@@ -186,4 +187,16 @@ func TestMetrics(t *testing.T) {
 	n.publish(n.ann, observe("secret", "secret"))
 	has("echomem_claims 2", "echomem_pending_claims 1", "echomem_one_copy_claims 7", `echomem_refusals_total{code="422"} 1`,
 		`echomem_published_total{status="stored"} 1`, "echomem_peer_sent_bytes_total 11", `echomem_verifier_info{name="`, "echomem_lag_seconds", "echomem_disk_free_bytes")
+}
+
+func TestANodeThatIsInSyncWithNobodyHasNoKnownLag(t *testing.T) {
+	n := newTestNode(t)
+	for want, status := range map[string]mesh.Status{
+		"NaN": {Connected: 1, Roster: 3},
+		"0":   {Connected: 1, Roster: 1},
+		"2":   {Connected: 2, Roster: 3, Lag: 2 * time.Second},
+	} {
+		n.mesh.status.Store(&status)
+		equal(t, "a lag of "+want, strings.Contains(n.get("/metrics").text, "\nechomem_lag_seconds "+want+"\n"), true)
+	}
 }

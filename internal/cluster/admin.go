@@ -60,7 +60,7 @@ func NewAdmin(authorityFile string, node *client.Client) (*Admin, error) {
 // EnrolNodes enrols members with their agents, and writes a bundle for each
 // under dir. A new name joins the roster when its node first runs. Names in use are
 // refused unless replace is set: their old keys then end, and revoked agents are refused.
-func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, replace bool) (Change, error) {
+func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, replace bool, sites Sites) (Change, error) {
 	registry, err := a.recordsToEnrol(ctx, replace)
 	if err != nil {
 		return Change{}, err
@@ -80,6 +80,11 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if err != nil {
 		return Change{}, err
 	}
+	said, warning, err := a.enrolSites(registry.View(), bundles, sites)
+	if err != nil {
+		return Change{}, err
+	}
+	records = append(said, records...)
 	if _, err := registry.Add(records...); err != nil {
 		return Change{}, err
 	}
@@ -90,7 +95,7 @@ func (a *Admin) EnrolNodes(ctx context.Context, members []Member, dir string, re
 	if err != nil {
 		return Change{}, fmt.Errorf("the bundles in %s will announce themselves when they run, but the node did not take all of their enrolments: %w", dir, err)
 	}
-	change.Reach = caller.View
+	change.Reach, change.Warning = caller.View, warning
 	for _, b := range bundles {
 		change.Nodes = append(change.Nodes, b.describe(dir))
 	}

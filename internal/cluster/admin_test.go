@@ -191,7 +191,7 @@ func TestMistakesAreRefusedAndChangeNothing(t *testing.T) {
 	otherLab := must(cluster.Init(t.TempDir(), cluster.Plan{Nodes: 1}))
 	stranger := must(cluster.NewAdmin(filepath.Join(otherLab.Dir, cluster.AuthorityFile), r.Nodes[0].Client(0)))
 	enrolNode := func(name, peer, agent string) error {
-		_, err := admin.EnrolNodes(ctx, []cluster.Member{must(cluster.NewMember(name, peer, []string{agent}))}, out, false)
+		_, err := admin.EnrolNodes(ctx, []cluster.Member{must(cluster.NewMember(name, peer, []string{agent}))}, out, false, cluster.ByZones)
 		return err
 	}
 	errOf := func(_ cluster.Change, err error) error { return err }

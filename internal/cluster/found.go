@@ -45,10 +45,11 @@ func Begin(ctx context.Context, authorityFile string, node *client.Client, again
 	return done, nil
 }
 
-// AwaitFound has the founders wait for Begin, however soon they are started.
-func (c *Cluster) AwaitFound() error {
+// BeginInPlace stands for Begin in a lab that is thrown away where it was made, as a benchmark's is.
+// A copy of such a founder's folder would begin the lab again.
+func (c *Cluster) BeginInPlace() error {
 	for _, n := range c.Nodes {
-		if err := writeFile(filepath.Join(c.NodeDir(n), mesh.AwaitFoundFile), nil); err != nil {
+		if err := writeFile(filepath.Join(c.NodeDir(n), mesh.FoundedFile), nil); err != nil {
 			return err
 		}
 	}
@@ -58,9 +59,9 @@ func (c *Cluster) AwaitFound() error {
 // awaitRestoreFile, in a lab's folder, says that it stands for a lost one.
 const awaitRestoreFile = "await-restore"
 
-// AwaitRestore is AwaitFound for a lab that is made again, which FoundOnce must leave alone.
+// AwaitRestore marks a lab that is made again, which FoundOnce must leave alone.
 func (c *Cluster) AwaitRestore() error {
-	return errors.Join(writeFile(filepath.Join(c.Dir, awaitRestoreFile), nil), c.AwaitFound())
+	return writeFile(filepath.Join(c.Dir, awaitRestoreFile), nil)
 }
 
 // FoundOnce founds a new lab through a node that has been started, unless it has been founded, or its key is not in its folder.

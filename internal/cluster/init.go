@@ -12,28 +12,32 @@ import (
 	"tallowreach.example/echomem/internal/release"
 )
 
-// Init founds the lab that plan describes in dir. It starts nothing.
+// Init makes a lab in dir that is to run there and be thrown away, so its nodes need no Begin. It starts nothing.
 func Init(dir string, plan Plan) (*Cluster, error) {
 	members, err := plan.Members()
 	if err != nil {
 		return nil, err
 	}
-	return Found(dir, members, identity.NewAuthority())
+	c, err := Found(dir, members, identity.NewAuthority(), Sites(len(plan.Zones) == 0))
+	if err != nil {
+		return nil, err
+	}
+	return c, c.BeginInPlace()
 }
 
 // Found makes a lab in dir: the authority's key, a folder for each founder, and
 // the manifest. Founders are on the roster from the start, so that none can
 // mistake itself for the whole lab before it has met the others.
-func Found(dir string, founders []Member, authority *identity.Authority) (*Cluster, error) {
-	return found(dir, founders, authority, identity.BundledFile)
+func Found(dir string, founders []Member, authority *identity.Authority, sites Sites) (*Cluster, error) {
+	return found(dir, founders, authority, sites, identity.BundledFile)
 }
 
 // FoundAgain is Found with the authority of a lost lab. The new one accepts the old one's records and blocks.
-func FoundAgain(dir string, founders []Member, authority *identity.Authority) (*Cluster, error) {
-	return found(dir, founders, authority, identity.RefoundedFile)
+func FoundAgain(dir string, founders []Member, authority *identity.Authority, sites Sites) (*Cluster, error) {
+	return found(dir, founders, authority, sites, identity.RefoundedFile)
 }
 
-func found(dir string, founders []Member, authority *identity.Authority, recordsFile string) (*Cluster, error) {
+func found(dir string, founders []Member, authority *identity.Authority, sites Sites, recordsFile string) (*Cluster, error) {
 	if !slices.ContainsFunc(founders, func(m Member) bool { return !m.Ephemeral }) {
 		return nil, errors.New("a lab needs at least one node that is permanent")
 	}
@@ -64,7 +68,7 @@ func found(dir string, founders []Member, authority *identity.Authority, records
 	if _, err := registry.Add(append(records, level)...); err != nil {
 		return nil, err
 	}
-	if err := foundZones(authority, registry); err != nil {
+	if err := foundSites(authority, registry, sites); err != nil {
 		return nil, err
 	}
 	manifest, err := json.MarshalIndent(c, "", "  ")

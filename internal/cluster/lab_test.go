@@ -88,7 +88,7 @@ func (r *running) freeAddress() string { return fmt.Sprint("127.0.0.1:", reserve
 // enrol makes a bundle beside the founders' folders.
 func (r *running) enrol(via cluster.Node, name string, replace bool, agents ...string) cluster.Node {
 	member := must(cluster.NewMember(name, r.freeAddress(), agents))
-	n := must(r.admin(via).EnrolNodes(r.t.Context(), []cluster.Member{member}, filepath.Join(r.Dir, "later"), replace)).Nodes[0]
+	n := must(r.admin(via).EnrolNodes(r.t.Context(), []cluster.Member{member}, filepath.Join(r.Dir, "later"), replace, cluster.ByZones)).Nodes[0]
 	n.Dir = must(filepath.Rel(r.Dir, n.Dir))
 	return n
 }

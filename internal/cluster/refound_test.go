@@ -20,7 +20,11 @@ import (
 func (r *running) foundAgain() *running {
 	founders := must(cluster.Plan{Nodes: 1, AgentsPerNode: 4, Port: reservePorts(r.t, 2)}.Members())
 	authority := must(identity.ReadAuthority(filepath.Join(r.Dir, cluster.AuthorityFile)))
-	return &running{must(cluster.FoundAgain(r.t.TempDir(), founders, authority)), r.t, map[string]*cluster.Process{}}
+	made := must(cluster.FoundAgain(r.t.TempDir(), founders, authority, cluster.OneSite))
+	if err := made.BeginInPlace(); err != nil {
+		r.t.Fatal(err)
+	}
+	return &running{made, r.t, map[string]*cluster.Process{}}
 }
 
 // loseTo exports the lab, stops it, and restores the export into another.
@@ -108,7 +112,7 @@ func TestRekeyingANodeBringsBackNoRevokedAgent(t *testing.T) {
 	peer := r.enrol(r.Nodes[0], "rack2", false, "fuzz", "liar").Peer
 	must(admin.RevokeAgent(t.Context(), "liar"))
 	rekey := func(agents ...string) error {
-		_, err := admin.EnrolNodes(t.Context(), []cluster.Member{must(cluster.NewMember("rack2", peer, agents))}, t.TempDir(), true)
+		_, err := admin.EnrolNodes(t.Context(), []cluster.Member{must(cluster.NewMember("rack2", peer, agents))}, t.TempDir(), true, cluster.ByZones)
 		return err
 	}
 	if err := rekey("fuzz", "liar"); err == nil || !strings.Contains(err.Error(), "liar") {

@@ -55,7 +55,7 @@ func TestRekeyingKeepsANodesSettings(t *testing.T) {
 	becomes(t, "machine-1", host)
 	rekey := func() cluster.Node {
 		member := must(cluster.NewMember(old.Name, old.Peer, []string{"n0001-a0"}))
-		bundle := must(r.admin(via).EnrolNodes(t.Context(), []cluster.Member{member}, t.TempDir(), true)).Nodes[0]
+		bundle := must(r.admin(via).EnrolNodes(t.Context(), []cluster.Member{member}, t.TempDir(), true, cluster.ByZones)).Nodes[0]
 		r.stop(old)
 		if got := host(); got != "machine-1" {
 			t.Errorf("until its new key runs, the node is on %q", got)
@@ -98,7 +98,7 @@ func TestALargeRekeyingOutlivesItsCallersToken(t *testing.T) {
 				list += fmt.Sprint(" a", i)
 			}
 			members := must(cluster.ParseMembers(strings.NewReader(list + "\nn0001 127.0.0.1:6 n0001-a0\n")))
-			if _, err := r.admin(r.Nodes[0]).EnrolNodes(t.Context(), members, t.TempDir(), true); err != nil {
+			if _, err := r.admin(r.Nodes[0]).EnrolNodes(t.Context(), members, t.TempDir(), true, cluster.ByZones); err != nil {
 				t.Fatal(err)
 			}
 			for _, n := range r.Nodes[:2] {

@@ -62,8 +62,8 @@ func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 }
 
 // Finalize raises the lab's feature level to the next, and returns that. It is refused while any node on the roster
-// does not know it. A lab that is there already is left as it is.
-func (a *Admin) Finalize(ctx context.Context) (Change, error) {
+// does not know it, or the lab has not said what its sites are. A lab that is there already is left as it is.
+func (a *Admin) Finalize(ctx context.Context, sites Sites) (Change, error) {
 	registry, err := a.currentRecords(ctx)
 	if err != nil {
 		return Change{}, err
@@ -80,7 +80,10 @@ func (a *Admin) Finalize(ctx context.Context) (Change, error) {
 		return Change{}, fmt.Errorf("the lab stays at feature level %d: these nodes last ran a release that does not know level %d: %s; "+
 			"upgrade each, or retire it if it is gone for good", u.Level, u.Next, strings.Join(u.Behind, ", "))
 	}
-	var records [][]byte
+	records, err := a.finalizeSites(ctx, registry.View(), sites)
+	if err != nil {
+		return Change{}, fmt.Errorf("the lab stays at feature level %d: %w", u.Level, err)
+	}
 	for level := registry.View().FinalizedLevel() + 1; level <= u.Next; level++ { // each, so that nodes can tell that the lab did not begin at the last
 		record, err := a.authority.RaiseLevel(level)
 		if err != nil {

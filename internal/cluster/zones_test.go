@@ -47,7 +47,7 @@ func TestZonesInAListOfMembers(t *testing.T) {
 	} {
 		members, err := cluster.ParseMembers(strings.NewReader(list))
 		if err == nil {
-			_, err = cluster.Found(t.TempDir(), members, identity.NewAuthority())
+			_, err = cluster.Found(t.TempDir(), members, identity.NewAuthority(), cluster.ByZones)
 		}
 		if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 			t.Errorf("%q: %v", list, err)

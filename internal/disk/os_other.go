@@ -6,8 +6,8 @@ func (f *osFile) flush() error { return f.File.Sync() }
 
 func (*osFile) startWriting(int64) {}
 
-// Seal does nothing, and reports false.
-func Seal(string) bool { return false }
+// Seal does nothing, and returns 0.
+func Seal(string) int64 { return 0 }
 
-// Sealed is false too.
-func Sealed(string) bool { return false }
+// Room is 0 too.
+func Room(string) int64 { return 0 }

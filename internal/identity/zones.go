@@ -22,6 +22,15 @@ func (a *Authority) RequireZones() ([]byte, error) { return a.issue(statement{Ki
 // ZonesRequired reports whether the lab has that record.
 func (v *View) ZonesRequired() bool { return v.zonesRequired }
 
+// SitesLevel is the feature level from which a lab on several hosts has zones, or the authority's word that it is one site.
+const SitesLevel = 5
+
+// DeclareOneSite returns a record that says that any two hosts may hold the copies of a 201. RequireZones overrides it.
+func (a *Authority) DeclareOneSite() ([]byte, error) { return a.issue(statement{Kind: oneSite}) }
+
+// OneSite reports whether the lab has that record.
+func (v *View) OneSite() bool { return v.oneSite }
+
 // Zones lists the roster's zones, and its permanent nodes that have none. Both are sorted.
 func (v *View) Zones() (zones, unplaced []string) {
 	for _, n := range v.permanent {

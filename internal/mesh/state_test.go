@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,17 +21,18 @@ func TestRecordsAreOldUnlessTheClockIsNearTheNewest(t *testing.T) {
 	}
 }
 
-func TestOnlyAFounderOfAYoungLabFoundsIt(t *testing.T) {
+func TestAFoundersBundleFoundsNoLabHoweverYoung(t *testing.T) {
 	t.Parallel()
 	lab, dir := identitytest.NewLab(t), t.TempDir()
 	lab.AddNode("n", "")
 	view := lab.Registry().View()
-	for after, want := range map[time.Duration]bool{0: true, 9 * time.Minute: true, 11 * time.Minute: false, -time.Hour: false} {
-		if got := foundsItself(dir, view, identity.Node{}, time.Now().Add(after)); got != want {
-			t.Errorf("after %v: got %v", after, got)
-		}
+	if !StartOf(dir, view, "n", false).AwaitsLab {
+		t.Error("a folder founds the lab unasked")
 	}
-	if foundsItself(dir, view, identity.Node{Joining: true}, time.Now()) {
-		t.Error("a newcomer founds the lab")
+	if err := os.WriteFile(filepath.Join(dir, FoundedFile), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if !foundedInPlace(dir, view, identity.Node{}) || foundedInPlace(dir, view, identity.Node{Joining: true}) {
+		t.Error("the mark must stand for Found on a founder, and not on a newcomer")
 	}
 }

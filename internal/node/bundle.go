@@ -70,8 +70,8 @@ func (f *folder) openRecords(fsys disk.FS) (*identity.Registry, error) {
 
 // install gives a new folder what it would have as a copy of the bundle. The records come last, and mark it as done.
 func (f *folder) install(bundled *identity.Registry) error {
-	if _, err := os.Lstat(filepath.Join(f.bundle, mesh.AwaitFoundFile)); !errors.Is(err, fs.ErrNotExist) {
-		if err := disk.WriteAtomic(disk.OS, filepath.Join(f.dir, mesh.AwaitFoundFile), nil); err != nil {
+	if _, err := os.Lstat(filepath.Join(f.bundle, mesh.FoundedFile)); err == nil {
+		if err := disk.WriteAtomic(disk.OS, filepath.Join(f.dir, mesh.FoundedFile), nil); err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,11 @@ func (l *Lab) found(ctx context.Context, dir string, plan cluster.Plan) (*cluste
 	if err != nil {
 		return nil, fmt.Errorf("%s cluster init: %w\n%s", binary, err, output)
 	}
-	return cluster.Load(dir)
+	made, err := cluster.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return made, made.BeginInPlace()
 }
 
 // Restart starts a node that has ended, and returns once it is ready.

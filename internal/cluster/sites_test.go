@@ -1,0 +1,70 @@
+package cluster_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tallowreach.example/echomem/internal/cluster"
+	"tallowreach.example/echomem/internal/identity"
+)
+
+func wantOutcome(t *testing.T, what string, err error, refusal string) {
+	t.Helper()
+	if err == nil && refusal != "" {
+		t.Errorf("%s: no error, want %q", what, refusal)
+	} else if err != nil && (refusal == "" || !strings.Contains(err.Error(), refusal)) {
+		t.Errorf("%s: got %v, want %q", what, err, refusal)
+	}
+}
+
+func TestALabOnSeveralHostsSaysWhatItsSitesAre(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		members string
+		sites   cluster.Sites
+		refusal string
+	}{
+		{"a h1 x\nb h2 y", cluster.ByZones, "these nodes have no zone: a, b"},
+		{"a h1 x\nb h2 y", cluster.OneSite, ""},
+		{"a h1:7401 x\nb H1.:7403 y", cluster.ByZones, ""},
+		{"a h1 zone=east x\nb h2 zone=east y", cluster.ByZones, ""},
+		{"a h1 zone=east x\nb h2 zone=west y", cluster.OneSite, "leave out --one-site"},
+	} {
+		dir := t.TempDir()
+		_, err := cluster.Found(dir, must(cluster.ParseMembers(strings.NewReader(c.members))), identity.NewAuthority(), c.sites)
+		wantOutcome(t, c.members, err, c.refusal)
+		if written := must(os.ReadDir(dir)); err != nil && len(written) > 0 {
+			t.Errorf("%s: a refusal wrote %v", c.members, written)
+		}
+	}
+}
+
+func TestALabThatGrowsPastOneHostSaysWhatItsSitesAreOnce(t *testing.T) {
+	t.Parallel()
+	founders := must(cluster.Plan{Nodes: 1, Port: reservePorts(t, 2)}.Members())
+	r := &running{must(cluster.Found(t.TempDir(), founders, identity.NewAuthority(), cluster.ByZones)), t, map[string]*cluster.Process{}}
+	r.start(r.Nodes...)
+	if err := r.FoundOnce(t.Context(), r.Nodes[0]); err != nil {
+		t.Fatal(err)
+	}
+	r.waitReady(r.Nodes...)
+	for _, c := range []struct {
+		name, peer, zone string
+		sites            cluster.Sites
+		refusal          string
+	}{
+		{"beside", r.freeAddress(), "", cluster.ByZones, ""},
+		{"spot", cluster.NoPeer, "", cluster.ByZones, ""},
+		{"far", "127.0.0.8", "", cluster.ByZones, "have no zone: far, n0000"},
+		{"far", "127.0.0.8", "west", cluster.ByZones, "have no zone: n0000"},
+		{"far", "127.0.0.8", "", cluster.OneSite, ""},
+		{"next", "127.0.0.9", "", cluster.ByZones, ""},
+	} {
+		member := must(cluster.NewMember(c.name, c.peer, []string{c.name + "-a"}))
+		member.Zone, member.Ephemeral = c.zone, c.peer == cluster.NoPeer
+		_, err := r.admin(r.Nodes[0]).EnrolNodes(t.Context(), []cluster.Member{member}, filepath.Join(r.Dir, "later"), false, c.sites)
+		wantOutcome(t, c.name, err, c.refusal)
+	}
+}
