@@ -46,7 +46,7 @@ func TestBadMembersAreRefusedByCause(t *testing.T) {
 	} {
 		members, err := ParseMembers(strings.NewReader(text))
 		if err == nil {
-			_, err = Found(t.TempDir(), members, identity.NewAuthority())
+			_, err = Found(t.TempDir(), members, identity.NewAuthority(), OneSite)
 		}
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%.20q gave %v, want %q", text, err, cause)

@@ -25,6 +25,6 @@ So the rule costs availability and makes no new promise true. It was not kept.
 
 A site that is cut off sees just what it would if the others were down. So any rule that saves its 201s takes them from a lab with as many dead machines. This one was not kept either.
 
-**Still open.** To outlast any minority, each 201 would have to wait for a majority's flushes, and an even split would give none.
+To outlast any minority, each 201 would have to wait for a majority's flushes, and an even split would give none.
 
-Its case is `test/open/1022-without-zones-a-lost-site-takes-its-201s.py`.
+Fixed: [a lab must now say what its sites are](../design/the-operator-says-the-sites.md).

@@ -35,4 +35,4 @@ We built two rules that ask for a third copy, and simulated six nodes in three z
 The first does not fix it. The second breaks the promise that the other zones go on, and gives a lab of two zones no 201. Neither was kept.
 Any rule that gives a 201 in two zones has this fault, since the move comes after the answer, and the loss can come before any program runs.
 
-Its case is `test/open/1470-a-machine-is-carried-to-the-zone-of-its-copies.py`.
+No system can tell its two histories apart, so it is now a limit in [the guarantees](../../docs/guarantees.md#no-answer-from-an-old-view).

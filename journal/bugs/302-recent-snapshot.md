@@ -82,4 +82,4 @@ Twenty simulated nodes lost power, and 19 came back.
 
 The second rule still answers without the claims, and makes `connected` say nothing for as long as one machine is dead. The third stops the lab. Neither was kept.
 
-Its case is `test/open/302-two-machines-that-are-rolled-back-together-answer.py`.
+No system can tell its two histories apart, so it is now a limit in [the guarantees](../../docs/guarantees.md#no-answer-from-an-old-view).

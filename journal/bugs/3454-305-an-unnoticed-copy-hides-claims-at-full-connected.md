@@ -31,4 +31,4 @@ Two promises could not both hold here: that a full answer has every acknowledged
 - A refusal still ends the doubt once both processes have met, or if the copy is of a stopped folder whose node ran again. A firewall can hide a process then.
 - The folder's inode adds nothing. A copy by files already shows by its manifest's time of birth, and a cloned machine has the same inode.
 
-Its case is `test/open/3454-305-an-unnoticed-copy-hides-claims-at-full-connected.py`.
+Fixed for the manual's move: [`move_node` takes the key first](../design/a-seal-has-a-size.md#moving-a-node).

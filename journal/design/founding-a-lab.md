@@ -1,5 +1,7 @@
 # Empty disks found no lab, and a loss is one flag
 
+The ten minutes in which founders needed no `found` are superseded by [the operator says what the sites are](the-operator-says-the-sites.md).
+
 ## The problem
 
 An empty disk was admitted once it had met every node that it knew, or no lab could ever start. So a lab's first day and the day after it lost every disk looked alike, and were treated alike.
