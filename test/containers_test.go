@@ -28,7 +28,7 @@ func changeTimes(t *testing.T, dir string) (list string) {
 
 func TestANodeWithDataApartOnlyReadsItsBundle(t *testing.T) {
 	t.Parallel()
-	l := lab.New(t, lab.Plan{Nodes: 2, Unfounded: true})
+	l := lab.New(t, lab.Plan{Nodes: 2, Init: []string{"--no-found"}})
 	data, before := filepath.Join(l.Dir, "volume"), changeTimes(t, l.NodeDir(0))
 	l.Start(1)
 	l.Serve = []string{"--data", data}

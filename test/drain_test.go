@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -149,11 +148,7 @@ func foundFrom(t *testing.T, members string) *lab.Lab {
 	l := lab.New(t, lab.Plan{Nodes: 1})
 	l.Dir = filepath.Join(filepath.Dir(l.Dir), "members")
 	must(t, os.WriteFile(l.Dir+".txt", []byte(members), 0o600))
-	args := []string{"cluster", "init", "--dir", l.Dir, "--members", l.Dir + ".txt"}
-	if !strings.Contains(members, "zone=") {
-		args = append(args, "--one-site")
-	}
-	l.MustRun(httpapi.Client{}, args...)
+	l.MustRun(httpapi.Client{}, "cluster", "init", "--dir", l.Dir, "--members", l.Dir+".txt")
 	nodes, err := httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
 	must(t, err)
 	l.Nodes[0] = nodes[0]

@@ -40,7 +40,7 @@ func wantFoundRefused(t *testing.T, l *lab.Lab, node int, key, why string) {
 func TestFoundersFromTheirBundlesBeginNoSecondLab(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.New(t, lab.Plan{Nodes: 2, Unfounded: true})
+		l := lab.New(t, lab.Plan{Nodes: 2, Init: []string{"--no-found"}})
 		key, other := filepath.Join(l.Dir, "authority.key"), lab.New(t, lab.Plan{Nodes: 1})
 		installs := []func(){copyAside(t, l.NodeDir(0)), copyAside(t, l.NodeDir(1))}
 		l.Start(0, 1)
@@ -73,7 +73,7 @@ func TestFoundersFromTheirBundlesBeginNoSecondLab(t *testing.T) {
 
 func TestANewLabWaitsToBeFounded(t *testing.T) {
 	t.Parallel()
-	l := lab.New(t, lab.Plan{Nodes: 1, Unfounded: true})
+	l := lab.New(t, lab.Plan{Nodes: 1, Init: []string{"--no-found"}})
 	l.Start(0)
 	wantUnfounded(t, l, 0)
 	a := agentOf(t, l, 0, 0)
@@ -85,7 +85,19 @@ func TestANewLabWaitsToBeFounded(t *testing.T) {
 	l.Await("ready", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Claims == 1 }, 0)
 }
 
-// Nothing beside the key says that the lab was founded, so only its node knows that this would be a second time.
+func TestATrialLabBeginsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	l := lab.New(t, lab.Plan{Nodes: 1})
+	install := copyAside(t, l.NodeDir(0))
+	l.Start(0)
+	l.AwaitReady(0)
+	l.Kill(0)
+	install()
+	l.Start(0)
+	wantUnfounded(t, l, 0)
+}
+
+// The lab founded itself, so only its node knows that this would be a second time.
 func TestAWipedLabIsFoundedOnlyAgain(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 1})

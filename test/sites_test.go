@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,6 +31,11 @@ func TestFinalizeNeedsZonesOrOneSite(t *testing.T) {
 		l.Binary = lab.Binary(t)
 		restart(0, "east")
 		restart(1, "east")
+		const secondHost = "10.9.0.2" // in the test's own network
+		must(t, exec.Command("ip", "address", "add", secondHost, "dev", "lo").Run())
+		host, _, _ := strings.Cut(l.Nodes[2].Peer, ":")
+		must(t, exec.Command("sed", "-i", "s/"+host+"/"+secondHost+"/", filepath.Join(l.NodeDir(2), "settings.toml")).Run())
+		l.Nodes[2].Peer = strings.Replace(l.Nodes[2].Peer, host, secondHost, 1)
 		restart(2, "")
 		authority := "--authority=" + filepath.Join(l.Dir, "authority.key")
 		a := agentOf(t, l, 0, 0)
@@ -40,8 +46,8 @@ func TestFinalizeNeedsZonesOrOneSite(t *testing.T) {
 		wantRefusal(t, l, 2, "leave out --one-site", "upgrade", "finalize", "--one-site", authority)
 		l.Administer(2, "upgrade", "finalize")
 		eventually(t, "the next level", func() bool { return levelOf(a) == level(t) })
-		l.Split(2)
-		same(t, "a publish in a site that is cut off", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
+		l.Kill(2)
+		same(t, "a publish that reaches no other site", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
 	})
 }
 

@@ -148,19 +148,8 @@ func found(dir string) error {
 	for i := range *nodes {
 		hosts = append(hosts, fmt.Sprintf("127.0.%d.%d", 1 + 2*i / *nodes, 1+i))
 	}
-	args := []string{"cluster", "init", "--dir", dir, fmt.Sprint("--nodes=", *nodes),
-		fmt.Sprint("--agents-per-node=", *agents / *nodes), "--hosts", strings.Join(hosts, ",")}
-	if usage, _ := exec.Command(*binary, "cluster", "init", "--help").Output(); strings.Contains(string(usage), "--one-site") { // 0.5.0 lacks it
-		args = append(args, "--one-site")
-	}
-	if err := command(*binary, args...); err != nil {
-		return err
-	}
-	lab, err := cluster.Load(dir)
-	if err != nil {
-		return err
-	}
-	return lab.BeginInPlace()
+	return command(*binary, "cluster", "init", "--dir", dir, fmt.Sprint("--nodes=", *nodes),
+		fmt.Sprint("--agents-per-node=", *agents / *nodes), "--hosts", strings.Join(hosts, ","))
 }
 
 // eachHalf runs a load on both halves at once.

@@ -18,7 +18,7 @@ serve() {
 sleep_past() { while (($(date +%s) <= $1)); do sleep 0.02; done; }
 
 "$echomem" cluster init --dir "$lab/lab" --nodes "$nodes" --port "$port" >/dev/null
-for dir in "$lab"/lab/nodes/*; do touch "$dir/founded" && serve "$(basename "$dir")"; done
+for dir in "$lab"/lab/nodes/*; do serve "$(basename "$dir")"; done
 sleep 10 # for the tree to take its settled shape
 
 top=$(basename "$(grep -L 'took an uplink' "$lab"/*.log)" .log)

@@ -25,10 +25,7 @@ stop() {
 	wait "$node"
 }
 
-if [[ ! -d $lab ]]; then
-	"$program" cluster init --dir "$lab" --nodes 3 --agents-per-node 1333 --port "$port" >/dev/null
-	touch "$lab"/nodes/n000{0,1,2}/founded
-fi
+[[ -d $lab ]] || "$program" cluster init --dir "$lab" --nodes 3 --agents-per-node 1333 --port "$port" >/dev/null
 serve "$others" "$lab/nodes/n0001"
 serve "$others" "$lab/nodes/n0002"
 serve "$eight" "$lab/nodes/n0000"

@@ -30,6 +30,7 @@ type labFlags struct {
 	members   string
 	authority string
 	oneSite   bool
+	noFound   bool
 }
 
 func (f *labFlags) addTo(cmd *cobra.Command) {
@@ -78,6 +79,8 @@ func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
 	lab, err := found(f.dir, founders, authority, cluster.Sites(f.oneSite))
 	if err == nil && f.authority != "" {
 		err = lab.AwaitRestore()
+	} else if err == nil && f.isTrial(lab) {
+		err = lab.BeginInPlace()
 	}
 	if err != nil {
 		return nil, err
@@ -85,6 +88,11 @@ func (f *labFlags) found(w io.Writer) (*cluster.Cluster, error) {
 	terminal.Printf(w, "Made a lab of %s. Their addresses and tokens are in %s.\nKeep %s safe: no node needs it, and whoever has it decides who belongs.",
 		terminal.Plural(len(lab.Nodes), "node"), filepath.Join(f.dir, cluster.ManifestFile), filepath.Join(f.dir, cluster.AuthorityFile))
 	return lab, nil
+}
+
+// isTrial reports whether a new lab begins without `found`.
+func (f *labFlags) isTrial(lab *cluster.Cluster) bool {
+	return lab.OnLoopback() && f.members == "" && !f.noFound
 }
 
 // loadOrFound returns the lab in the folder, making it if there is none.
@@ -114,20 +122,20 @@ func newClusterInitCommand() *cobra.Command {
 		Short: "Make a lab's keys and a folder for each node; start nothing",
 		Long: "Make a lab's keys and a folder for each node; start nothing.\n\n" +
 			"A lab on several hosts needs a zone for each, or --one-site.\n" +
-			"The nodes wait for `echomem found`, or with --authority for `echomem restore`.",
+			"The nodes wait for `echomem found`, or with --authority for `echomem restore`.\n" +
+			"Numbered nodes on loopback, which are for trials, need no `found` if they first start where they were made.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := flags.found(cmd.OutOrStdout())
+			lab, err := flags.found(cmd.OutOrStdout())
 			if err == nil && flags.authority != "" {
 				terminal.Printf(cmd.OutOrStdout(), "Start the nodes, and then run `echomem restore`. Until then they answer no reads.")
-			} else if err == nil {
+			} else if err == nil && !flags.isTrial(lab) {
 				terminal.Printf(cmd.OutOrStdout(), "Start the nodes, and then run `echomem found`. Until then they answer no reads.")
 			}
 			return err
 		},
 	}
-	cmd.Flags().Bool("no-found", true, "does nothing, since every lab waits to be founded; scripts for 0.5.0 give it")
-	cobra.CheckErr(cmd.Flags().MarkHidden("no-found"))
+	cmd.Flags().BoolVar(&flags.noFound, "no-found", false, "have numbered nodes on loopback wait for the found command too")
 	flags.addTo(cmd)
 	return cmd
 }

@@ -52,7 +52,7 @@ func startClusterUnder(t *testing.T, plan cluster.Plan, authority *identity.Auth
 	plan.Port = port
 	members, err := plan.Members()
 	must(t, err)
-	lab, err := cluster.Found(t.TempDir(), members, authority, cluster.OneSite)
+	lab, err := cluster.Found(t.TempDir(), members, authority, cluster.ByZones)
 	must(t, err)
 	must(t, lab.BeginInPlace())
 	processes, err := lab.StartAll(lab.Nodes, cluster.Launch{Binary: binary})

@@ -86,9 +86,6 @@ func (l *scriptLab) found(ts *testscript.TestScript, args []string) {
 	ts.Check(ts.Exec("echomem", append([]string{"cluster", "init", "--dir", args[0], "--nodes", args[1], "--port", strconv.Itoa(port)}, args[2:]...)...))
 	l.cluster, err = cluster.Load(ts.MkAbs(args[0]))
 	ts.Check(err)
-	if !slices.Contains(args, "--authority") {
-		ts.Check(l.cluster.BeginInPlace())
-	}
 	l.actAs(ts, []string{"n0000-a0"})
 	if !start {
 		return

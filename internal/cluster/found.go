@@ -10,7 +10,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/node"
 )
 
 // foundedSuffix, after the name of the authority's key, names the mark that its lab has been founded. A machine that is
@@ -21,7 +21,7 @@ const foundedSuffix = ".founded"
 var ErrFounded = errors.New("this lab has been founded before. If its disks are lost, restore a backup. To begin again without its claims, add --again")
 
 // Begin lets empty disks begin the lab, through one node, and leaves a mark beside the authority's key.
-func Begin(ctx context.Context, authorityFile string, node *client.Client, again bool) (client.Founded, error) {
+func Begin(ctx context.Context, authorityFile string, through *client.Client, again bool) (client.Founded, error) {
 	authority, err := identity.ReadAuthority(authorityFile)
 	if err != nil {
 		return client.Founded{}, err
@@ -32,7 +32,7 @@ func Begin(ctx context.Context, authorityFile string, node *client.Client, again
 	if marked && !again {
 		return client.Founded{}, ErrFounded
 	}
-	done, err := node.Found(ctx, again, authority.SignFounding)
+	done, err := through.Found(ctx, again, authority.SignFounding)
 	switch {
 	case client.TypeOf(err) == client.ProblemFounded:
 		return done, ErrFounded
@@ -45,15 +45,17 @@ func Begin(ctx context.Context, authorityFile string, node *client.Client, again
 	return done, nil
 }
 
-// BeginInPlace stands for Begin in a lab that is thrown away where it was made, as a benchmark's is.
-// A copy of such a founder's folder would begin the lab again.
+// OnLoopback reports whether every node is at a loopback address, so that the lab cannot leave this machine.
+func (c *Cluster) OnLoopback() bool { return len(c.where(isLoopback)) == len(c.Nodes) }
+
+// BeginInPlace stands for Begin at the first start of each founder, if that is in the folder where it was made.
 func (c *Cluster) BeginInPlace() error {
+	files := map[string][]byte{}
 	for _, n := range c.Nodes {
-		if err := writeFile(filepath.Join(c.NodeDir(n), mesh.FoundedFile), nil); err != nil {
-			return err
-		}
+		files[n.Name] = nil
 	}
-	return nil
+	first := c.Nodes[0]
+	return writeFiles(filepath.Dir(node.UnstartedFile(c.NodeDir(first), first.Name)), files)
 }
 
 // awaitRestoreFile, in a lab's folder, says that it stands for a lost one.

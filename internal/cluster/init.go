@@ -9,6 +9,7 @@ import (
 	json "github.com/go-json-experiment/json/v1"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/node"
 	"tallowreach.example/echomem/internal/release"
 )
 
@@ -18,7 +19,7 @@ func Init(dir string, plan Plan) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := Found(dir, members, identity.NewAuthority(), Sites(len(plan.Zones) == 0))
+	c, err := Found(dir, members, identity.NewAuthority(), ByZones)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +79,9 @@ func found(dir string, founders []Member, authority *identity.Authority, sites S
 
 	if err := writeBundles(filepath.Join(dir, NodesDir), bundles, registry, recordsFile); err != nil {
 		return nil, err
+	}
+	for _, n := range c.Nodes {
+		_ = os.Remove(node.UnstartedFile(c.NodeDir(n), n.Name)) // another lab's, if there is one
 	}
 	_ = os.Remove(filepath.Join(dir, AuthorityFile+foundedSuffix)) // another key's, if there is one
 	if err := writeFile(filepath.Join(dir, AuthorityFile), authority.File()); err != nil {

@@ -20,7 +20,7 @@ import (
 func (r *running) foundAgain() *running {
 	founders := must(cluster.Plan{Nodes: 1, AgentsPerNode: 4, Port: reservePorts(r.t, 2)}.Members())
 	authority := must(identity.ReadAuthority(filepath.Join(r.Dir, cluster.AuthorityFile)))
-	made := must(cluster.FoundAgain(r.t.TempDir(), founders, authority, cluster.OneSite))
+	made := must(cluster.FoundAgain(r.t.TempDir(), founders, authority, cluster.ByZones))
 	if err := made.BeginInPlace(); err != nil {
 		r.t.Fatal(err)
 	}

@@ -35,9 +35,17 @@ type layout map[string]site
 func layoutOf(view *identity.View) layout {
 	nodes := layout{}
 	for _, n := range view.Permanent() {
-		nodes[n.Name] = site{n.Host, n.Zone}
+		nodes[n.Name] = site{machineOf(n.Address, n.Host), n.Zone}
 	}
 	return nodes
+}
+
+// machineOf names the machine of a node with an address and a host. All loopback addresses are one machine.
+func machineOf(address, host string) string {
+	if isLoopback(Node{Peer: address}.Host()) {
+		return DefaultHost
+	}
+	return host
 }
 
 func (l layout) hosts() int {
@@ -112,7 +120,7 @@ func (a *Admin) finalizeSites(ctx context.Context, view *identity.View, sites Si
 	}
 	nodes := layoutOf(view)
 	records, err := sites.settle(a.authority, view, nodes, "set zone in each one's settings.toml, and restart it")
-	if zones, _ := nodes.zones(); err != nil || len(zones) < 2 || view.ZonesRequired() {
+	if err != nil || view.ZonesRequired() || checkZonesReady(view) != nil {
 		return records, err
 	}
 	if _, err := a.RequireZones(ctx, false); err != nil {
@@ -133,7 +141,7 @@ func (a *Admin) enrolSites(view *identity.View, bundles []bundle, sites Sites) (
 	nodes := layoutOf(view)
 	for _, b := range bundles {
 		if machine := identity.NormalHost(Node{Peer: b.Peer}.Host()); !b.Ephemeral {
-			nodes[b.Name] = site{cmp.Or(hostAt[machine], machine), b.Zone}
+			nodes[b.Name] = site{machineOf(b.Peer, cmp.Or(hostAt[machine], machine)), b.Zone}
 		}
 	}
 	if zones, _ := nodes.zones(); len(zones) > 1 && !view.ZonesRequired() {

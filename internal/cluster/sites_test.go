@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/internal/cluster"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/node"
 )
 
 func wantOutcome(t *testing.T, what string, err error, refusal string) {
@@ -28,6 +29,7 @@ func TestALabOnSeveralHostsSaysWhatItsSitesAre(t *testing.T) {
 	}{
 		{"a h1 x\nb h2 y", cluster.ByZones, "these nodes have no zone: a, b"},
 		{"a h1 x\nb h2 y", cluster.OneSite, ""},
+		{"a 127.0.0.1 x\nb 127.0.0.2 y", cluster.ByZones, ""},
 		{"a h1:7401 x\nb H1.:7403 y", cluster.ByZones, ""},
 		{"a h1 zone=east x\nb h2 zone=east y", cluster.ByZones, ""},
 		{"a h1 zone=east x\nb h2 zone=west y", cluster.OneSite, "leave out --one-site"},
@@ -55,16 +57,33 @@ func TestALabThatGrowsPastOneHostSaysWhatItsSitesAreOnce(t *testing.T) {
 		sites            cluster.Sites
 		refusal          string
 	}{
-		{"beside", r.freeAddress(), "", cluster.ByZones, ""},
+		{"beside", "127.0.0.8:1025", "", cluster.ByZones, ""},
 		{"spot", cluster.NoPeer, "", cluster.ByZones, ""},
-		{"far", "127.0.0.8", "", cluster.ByZones, "have no zone: far, n0000"},
-		{"far", "127.0.0.8", "west", cluster.ByZones, "have no zone: n0000"},
-		{"far", "127.0.0.8", "", cluster.OneSite, ""},
-		{"next", "127.0.0.9", "", cluster.ByZones, ""},
+		{"far", "far.invalid", "", cluster.ByZones, "have no zone: far, n0000"},
+		{"far", "far.invalid", "west", cluster.ByZones, "have no zone: n0000"},
+		{"far", "far.invalid", "", cluster.OneSite, ""},
+		{"next", "next.invalid", "", cluster.ByZones, ""},
 	} {
 		member := must(cluster.NewMember(c.name, c.peer, []string{c.name + "-a"}))
 		member.Zone, member.Ephemeral = c.zone, c.peer == cluster.NoPeer
 		_, err := r.admin(r.Nodes[0]).EnrolNodes(t.Context(), []cluster.Member{member}, filepath.Join(r.Dir, "later"), false, c.sites)
 		wantOutcome(t, c.name, err, c.refusal)
+	}
+}
+
+func TestOnlyATrialOnLoopbackBeginsWithoutFound(t *testing.T) {
+	t.Parallel()
+	for flags, waits := range map[string]bool{
+		"--hosts 127.0.0.1,127.0.0.2": false,
+		"--no-found":                  true,
+		"--hosts h1":                  true,
+		"--hosts h1,h2 --one-site":    true,
+	} {
+		dir := t.TempDir()
+		said := must(echomem(t, append([]string{"cluster", "init", "--dir", dir}, strings.Fields(flags)...)...))
+		_, err := os.Stat(node.UnstartedFile(filepath.Join(dir, cluster.NodesDir, "n0000"), "n0000"))
+		if (err != nil) != waits || strings.Contains(said, "echomem found") != waits {
+			t.Errorf("%s: %v, and it says: %s", flags, err, said)
+		}
 	}
 }

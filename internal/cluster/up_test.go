@@ -134,7 +134,7 @@ func TestUpSaysWhyANodeCannotStart(t *testing.T) {
 func TestUpFoundsALabOnlyOnce(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	if output, err := echomem(t, "cluster", "init", "--dir", dir, "--nodes", "1", "--port", strconv.Itoa(reservePorts(t, 2))); err != nil {
+	if output, err := echomem(t, "cluster", "init", "--dir", dir, "--nodes", "1", "--port", strconv.Itoa(reservePorts(t, 2)), "--no-found"); err != nil {
 		t.Fatal(err, output)
 	}
 	folder, bundle := filepath.Join(dir, cluster.NodesDir, "n0000"), filepath.Join(dir, "bundle")

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -129,7 +128,6 @@ func (n *node) start(assumeReady bool) {
 func (n *node) dataDir() string { return filepath.Join(n.dir, "data") }
 
 func (n *node) storeOptions() store.Options {
-	_ = os.WriteFile(filepath.Join(n.dir, FoundedFile), nil, 0o600) // or the lab is never ready
 	kept := manifest.Options{Dir: n.dir, Start: StartOf(n.dir, n.registry.View(), n.key.Name(), false)}
 	return store.Options{FS: n.fs, Dir: n.dataDir(), Signers: n.registry, PendingBytes: n.poolBytes, HasPeers: n.hasPeers, KeepPlain: n.lab.keepPlain, Manifest: kept}
 }

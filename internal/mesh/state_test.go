@@ -1,12 +1,9 @@
 package mesh
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 )
 
@@ -18,21 +15,5 @@ func TestRecordsAreOldUnlessTheClockIsNearTheNewest(t *testing.T) {
 		if got := oldRecords(lab.Registry().View(), time.Now().Add(after)); got != want {
 			t.Errorf("after %v: got %v", after, got)
 		}
-	}
-}
-
-func TestAFoundersBundleFoundsNoLabHoweverYoung(t *testing.T) {
-	t.Parallel()
-	lab, dir := identitytest.NewLab(t), t.TempDir()
-	lab.AddNode("n", "")
-	view := lab.Registry().View()
-	if !StartOf(dir, view, "n", false).AwaitsLab {
-		t.Error("a folder founds the lab unasked")
-	}
-	if err := os.WriteFile(filepath.Join(dir, FoundedFile), nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if !foundedInPlace(dir, view, identity.Node{}) || foundedInPlace(dir, view, identity.Node{Joining: true}) {
-		t.Error("the mark must stand for Found on a founder, and not on a newcomer")
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh"
 )
 
 // A node may keep its folder apart from its bundle. It then only reads the bundle, for its settings, keys and first records.
@@ -70,11 +69,6 @@ func (f *folder) openRecords(fsys disk.FS) (*identity.Registry, error) {
 
 // install gives a new folder what it would have as a copy of the bundle. The records come last, and mark it as done.
 func (f *folder) install(bundled *identity.Registry) error {
-	if _, err := os.Lstat(filepath.Join(f.bundle, mesh.FoundedFile)); err == nil {
-		if err := disk.WriteAtomic(disk.OS, filepath.Join(f.dir, mesh.FoundedFile), nil); err != nil {
-			return err
-		}
-	}
 	records, err := bundled.Bundled()
 	if err := errors.Join(err, os.MkdirAll(filepath.Join(f.dir, RecordsDir), 0o700)); err != nil {
 		return err

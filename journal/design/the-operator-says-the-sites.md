@@ -17,14 +17,19 @@ Two defaults guessed what only the operator knows.
 | **Ask once, and keep the answer in a record** | Chosen. |
 
 The question comes wherever a lab at level 5 gets several hosts: `cluster init`, `upgrade finalize`, and the `enrol node` that adds a second host. Without the third, a lab that began on one machine
-would never be asked. Loopback addresses count as different hosts, as they do for placing copies. One zone for every host is an answer too. `--one-site` beside two zones is refused.
+would never be asked. All loopback addresses are one machine, so trials are not asked. One zone for every host is an answer too. `--one-site` beside two zones is refused.
 
 `finalize` has a lab in several zones require them. `enrol node` does not, when it brings the second zone: the requirement cannot be undone, and every publish would get 202 until the new node
 had filled. It says to run `zones require` then. So a lab that has said it is one site, and spreads, is safe only after that command. Nor is a lab of one host asked if a node's `peer` is edited to another machine.
 
 ## The founding
 
-No bundle begins a lab now, whatever the clock says. `cluster up` already ran `found`, so a trial is as short as it was.
+No bundle begins a lab now, whatever the clock says. The first form had every lab wait for `found`, and ask about loopback addresses too. That broke each script which makes a trial and runs `serve`, and gained nothing for them.
 
-The tests start nodes in every order, and many test the first start itself, so a call to `found` in each would change what they test. They and `echomem load` put a file `founded` in each folder instead.
-That is the old mark turned round: a missing file now means waiting, where a missing `await-found` meant going ahead. No command writes it into a lab that is kept.
+| How a trial on loopback begins | Outcome |
+| --- | --- |
+| A mark in each founder's folder | Built, and dropped. A copy of the bundle has the mark too, and would begin the lab again for ever, which is worse than ten minutes. |
+| A mark that holds its own time of birth | Not built. A folder that is copied onto a disk mounted in its place would not begin. |
+| **A file for each founder in the lab's folder, which its first start removes** | Chosen. No bundle has it, and it serves once. |
+
+A copy of the whole lab's folder from before its first start still begins again, as a second `cluster init` would.

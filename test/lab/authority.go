@@ -25,7 +25,7 @@ func (l *Lab) Administer(through int, args ...string) []byte {
 func (l *Lab) Finalize(through int) {
 	l.t.Helper()
 	start := history.Now()
-	l.Administer(through, append([]string{"upgrade", "finalize"}, l.oneSite()...)...)
+	l.Administer(through, "upgrade", "finalize")
 	l.record(history.Event{Op: history.Finalized, Node: l.Nodes[through].Name}, start)
 }
 

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -38,8 +37,6 @@ type Plan struct {
 	Binary string
 	// Init and Serve hold further arguments of `cluster init` and `serve`.
 	Init, Serve []string
-	// Unfounded leaves the nodes waiting for Found, as `cluster init` does.
-	Unfounded bool
 	// Env holds further variables for the nodes, as NAME=VALUE.
 	Env []string
 	// MixedVerifiers hides processor features from two nodes in three, so that each way to check a signature is in use.
@@ -93,15 +90,10 @@ func New(t testing.TB, plan Plan) *Lab {
 	if plan.Agents > 0 {
 		args = append(args, "--agents-per-node", strconv.Itoa(plan.Agents))
 	}
-	l.MustRun(httpapi.Client{}, slices.Concat(args, plan.Init, l.oneSite())...)
+	l.MustRun(httpapi.Client{}, append(args, plan.Init...)...)
 	var err error
 	l.Nodes, err = httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
 	l.must(err)
-	if !plan.Unfounded {
-		for node := range l.Nodes {
-			l.must(os.WriteFile(filepath.Join(l.NodeDir(node), "founded"), nil, 0o600))
-		}
-	}
 	t.Cleanup(func() {
 		l.Kill(l.All()...)
 		if t.Failed() {
@@ -109,15 +101,6 @@ func New(t testing.TB, plan Plan) *Lab {
 		}
 	})
 	return l
-}
-
-// oneSite returns the flag that a lab without zones needs, unless its program is a release that lacks it.
-func (l *Lab) oneSite() []string {
-	const flag = "--one-site"
-	if slices.Contains(l.Init, "--zones") || !strings.Contains(string(l.MustRun(httpapi.Client{}, "cluster", "init", "--help")), flag) {
-		return nil
-	}
-	return []string{flag}
 }
 
 func hostAddress(i int) string { return fmt.Sprintf("127.1.%d.%d", i/250, 1+i%250) }

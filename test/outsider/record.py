@@ -27,11 +27,8 @@ WATCHES = (
 def make_nodes(scenario: Scenario, binary: Path, root: Path) -> list[Node]:
     hosts = ",".join(f"127.0.1.{i + 1}" for i in range(scenario.nodes + scenario.ephemeral))
     flags = [f"--nodes={scenario.nodes}", f"--ephemeral={scenario.ephemeral}", f"--hosts={hosts}"]
-    flags += ["--agents-per-node=3", "--api-on-hosts"]
-    flags.append(f"--zones={','.join(ZONES)}" if scenario.zones else "--one-site")
+    flags += ["--agents-per-node=3", "--api-on-hosts"] + [f"--zones={','.join(ZONES)}"] * scenario.zones
     subprocess.run([str(binary), "cluster", "init", f"--dir={root}", *flags], check=True, capture_output=True)
-    for folder in (root / "nodes").iterdir():
-        (folder / "founded").touch()
     return [Node(root, binary, entry) for entry in json.loads((root / "cluster.json").read_text())["nodes"]]
 
 

@@ -76,11 +76,7 @@ func (l *Lab) found(ctx context.Context, dir string, plan cluster.Plan) (*cluste
 	if err != nil {
 		return nil, fmt.Errorf("%s cluster init: %w\n%s", binary, err, output)
 	}
-	made, err := cluster.Load(dir)
-	if err != nil {
-		return nil, err
-	}
-	return made, made.BeginInPlace()
+	return cluster.Load(dir)
 }
 
 // Restart starts a node that has ended, and returns once it is ready.
