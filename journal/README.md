@@ -23,9 +23,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ## Design
 
+- [A seal's size is recorded, and btrfs names its mounting (bugs 7114, 7110, 3454, 7111)](design/a-seal-has-a-size.md)
 - [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Following every claim](design/following-every-claim.md)
+- [The operator says what the sites are, and when a lab begins](design/the-operator-says-the-sites.md)
 
 ### Claims and records
 
