@@ -36,7 +36,7 @@ func TestAStreamBeginsAtOnceAndOnALineOfItsOwn(t *testing.T) {
 				w.WriteHeader(http.StatusGone)
 			default:
 				begin()
-				_, _ = io.WriteString(w, "id: 0\n\nid: 1\ndata: {\"id\":\"a\"}\n\n")
+				_, _ = io.WriteString(w, "id: 0\n\nid: 0\ndata: {\"hint\":\"named\"}\n\nid: 1\ndata: {\"id\":\"a\"}\n\n")
 			}
 		}))
 		const cut = `{"id":"cut sho`

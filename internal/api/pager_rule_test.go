@@ -101,6 +101,81 @@ func TestARegressionIsPagedThoughItsResolveIsDatedBeforeAnEarlierOne(t *testing.
 	}
 }
 
+// A fix's time leaves open what was seen after it. That may be too little to stand, until the bug comes back.
+func TestARegressionIsPagedThoughItsResolveLeftASightingOpen(t *testing.T) {
+	for _, threshold := range []client.Threshold{stillOpen, joinedOpen} {
+		for absence, during := range absences {
+			t.Run(fmt.Sprint(absence, "/joined=", threshold.Joined), func(t *testing.T) {
+				withPagedNode(t, threshold, func(n *pagedNode) {
+					n.raiseLevel()
+					n.see("back", 0)
+					n.see("never fell", 0)
+					n.join("back", "back again")
+					fixedAt := time.Now()
+					time.Sleep(time.Minute)
+					back, neverFell := n.see("back", 1, 1), n.see("never fell", 1)
+					n.see("back again", 1)
+					n.startPager()
+					n.want("+never fell +back")
+					during(n, func() {
+						n.see("never fell", 2)
+						n.resolveByFix(neverFell.ID, time.Since(fixedAt))
+						n.resolveByFix(back.ID, time.Since(fixedAt))
+						n.see("back", 2)
+					})
+					n.want("-back +back")
+				})
+			})
+		}
+	}
+}
+
+func TestFromNowPagesWhatIsConfirmedWhileItWaitsForItsNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		condition client.Condition
+		restarts  bool
+		plain     bool
+		want      string
+	}{
+		"alone":            {want: "+grows"},
+		"with a restart":   {restarts: true, want: "+grows"},
+		"with no file":     {plain: true, want: "skipping +grows"},
+		"with a condition": {condition: client.Condition{Verdict: "bad", Count: 1}, restarts: true, want: "+judged +grows"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPagedNode(t, client.Threshold{Verdict: "exploitable", MinCount: 2, Open: true, FromNow: true}, func(n *pagedNode) {
+				n.condition = c.condition
+				n.see("old", 0, 1)
+				n.see("judged", 0, 1)
+				n.see("grows", 0)
+				n.say(0, observe("old", "bad"))
+				n.say(0, observe("grows", "bad"))
+				n.unseen(func() {
+					if c.plain {
+						n.startPlainWatch()
+					} else {
+						n.startPager()
+					}
+					n.see("grows", 1)
+					n.say(0, observe("judged", "bad"))
+					if c.restarts {
+						n.away(func() {})
+					}
+				})
+				n.want(c.want)
+			})
+		})
+	}
+}
+
+func TestFromNowGoesByNoDateIfItsNodeAnswers(t *testing.T) {
+	withPagedNode(t, client.Threshold{MinCount: 1, FromNow: true}, func(n *pagedNode) {
+		n.say(0, dated(observe("bug", "exploitable"), time.Now().Add(time.Minute)))
+		n.startPager()
+		n.want("")
+	})
+}
+
 func TestAFallWaitsFiveSecondsOnANodeInTouchWithAMajority(t *testing.T) {
 	withPagedNode(t, confirmed, func(n *pagedNode) {
 		reports := func() int {
@@ -204,6 +279,21 @@ func TestFromNowSkipsWhatStandsAtTheStartAndRemembersIt(t *testing.T) {
 	}
 }
 
+func TestAFileThatTakesUpTheOpenCountKeepsItsMemory(t *testing.T) {
+	withPagedNode(t, confirmed, func(n *pagedNode) {
+		n.startPager()
+		n.confirmAndResolve("fixed")
+		back := n.see("back", 0, 1)
+		n.want("+fixed +back")
+		n.away(func() { n.threshold = stillOpen })
+		n.want("-fixed")
+		n.away(func() { n.say(0, resolve(back.ID)); n.see("back", 2, 3) })
+		n.want("-back +back")
+		n.away(func() { n.threshold = confirmed })
+		n.want("+fixed")
+	})
+}
+
 func TestAWatchWithNoFileGoesOnAsAPagerWhereItLosesItsPlace(t *testing.T) {
 	for fromNow, first := range map[bool]string{false: "+fixed +kept +old -fixed", true: "-fixed"} {
 		withPagedNode(t, client.Threshold{MinCount: 2, Open: true, FromNow: fromNow}, func(n *pagedNode) {
@@ -263,6 +353,8 @@ func TestARestoreEndsAWatchThatHasYetToPassIt(t *testing.T) {
 		equal(t, "an open watch", client.StatusCode(err), http.StatusGone)
 		_, err = n.agents[0].Watch(n.t.Context(), stillOpen, before)
 		equal(t, "a resumed one", client.StatusCode(err), http.StatusGone)
+		_, err = n.agents[0].Watch(n.t.Context(), stillOpen, "~"+before)
+		equal(t, "the next try of a reader of 0.5.0", client.StatusCode(err), http.StatusGone)
 		n.want("+bug")
 	})
 }

@@ -18,11 +18,14 @@ type OpenClaims struct {
 	// Open counts the earlier ones that are still open, and Closed those that stand but that a resolve has closed.
 	// One that is withdrawn, has expired or has left the group is in neither.
 	Open, Closed int
+	// FellAtResolve is given if some are open and some closed. It says that the last resolve which the node accepted
+	// left the finding below the threshold, as when it closed one of two witnesses, and a third has come since.
+	FellAtResolve bool
 }
 
-// OpenClaimsOf returns those of a finding that is described or, if joined, of its group.
-func (v *View) OpenClaimsOf(f *Finding, s *Stage, joined bool, earlier []claim.ID) (found OpenClaims, err error) {
-	parts, err := v.partsAt(f, s, joined)
+// OpenClaimsOf returns those of a finding that is described or, if the threshold is joined, of its group.
+func (v *View) OpenClaimsOf(f *Finding, s *Stage, t Threshold, earlier []claim.ID) (found OpenClaims, err error) {
+	parts, err := v.partsAt(f, s, t.Joined)
 	if err != nil {
 		return found, err
 	}
@@ -31,6 +34,7 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, joined bool, earlier []claim.I
 		return found, err
 	}
 	var latest []uint64
+	var afterResolve uint64
 	err = v.withEvaluationOf(parts, s.End, func(d *StepCache, r *Evaluation) error {
 		for _, seq := range known {
 			switch _, r, i, err := d.evaluationWith(v, r, parts, seq, s.End, v.SignerTable); {
@@ -47,8 +51,18 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, joined bool, earlier []claim.I
 				latest = append(latest, d.Claims[i].Seq)
 			}
 		}
+		for _, c := range d.Claims[:d.below(s.End)] {
+			if c.Role == counting.Resolution {
+				afterResolve = c.Seq + 1
+			}
+		}
 		return nil
 	})
+	if err == nil && found.Open > 0 && found.Closed > 0 {
+		var then Finding
+		then, _, err = v.ReplayAt(afterResolve, v.SignerTable).Finding(s.Number)
+		found.FellAtResolve = !then.Meets(t)
+	}
 	found.Latest = make([]claim.ID, len(latest))
 	for i := 0; i < len(latest) && err == nil; i++ {
 		found.Latest[i], err = v.IDOf(latest[i])

@@ -391,13 +391,14 @@ class Client:
         open: bool = False,
         joined: bool = False,
         links: bool = False,
+        rivals: bool = False,
         last_event_id: str | None = None,
     ) -> Stream[Finding]:
         """Stream the findings that stand at or reach a threshold, and those that fall below it.
 
         `from_now` skips those that stand already. `changes` adds each change of count above the threshold.
         `open` goes by `open_count`, so that a resolve is a fall, and a regression a rise.
-        `joined` and `links` are as in `findings`.
+        `joined` and `links` are as in `findings`. `rivals` names the other verdicts on each subject.
         """
         query = {
             **self._reading,
@@ -412,6 +413,7 @@ class Client:
             "open": "true" if open else None,
             "joined": "true" if joined else None,
             "links": "true" if links else None,
+            "rivals": "true" if rivals else None,
         }
         return Stream(self._transport, Finding, "/v1/watch", query, last_event_id)
 

@@ -195,6 +195,16 @@ class Group:
 
 
 @dataclass(frozen=True, slots=True)
+class Rival:
+    """Another verdict on a finding's subject. In a joined watch its counts are of the whole group."""
+
+    id: str
+    verdict: str
+    count: int
+    open_count: int
+
+
+@dataclass(frozen=True, slots=True)
 class Finding(View):
     """One statement. Escalate on `count`: `claims` is the naive number of messages.
 
@@ -204,8 +214,8 @@ class Finding(View):
     `cited_withdrawn` is the origins that have withdrawn what its derivations rest on.
     `joined_count` and `joined_open_count` are of all the findings that are one bug with it.
     A link has `same_as`, and `holds` if it joins that with `subject`.
-    Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell` and
-    `own_evidence`.
+    Only `Client.finding` fills in `witnesses`, and only `Client.watch` sets `fell`,
+    `own_evidence` and, if asked, `rivals`.
     """
 
     id: str
@@ -237,6 +247,7 @@ class Finding(View):
     open_nodes: int = 0
     open_methods: int = 0
     copies: int = 0
+    rivals: tuple[Rival, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

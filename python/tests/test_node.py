@@ -61,7 +61,7 @@ class RealNode(unittest.TestCase):
         self.assertEqual(self.ann.roots(self.ann.derive([echo.id, second.id], "both", "bad").id).roots, 2)
 
     def test_a_retraction_lowers_the_count_and_a_later_observation_stands(self):
-        with self.ann.watch(2, prefix=self.subject, verdict="bad", from_now=True) as watch:
+        with self.ann.watch(2, prefix=self.subject, verdict="bad", from_now=True, rivals=True) as watch:
             self.ann.observe(self.subject, "other")
             self.bob.observe(self.subject, "other")
             # The agent's clock was ahead, so its next claims must be moved on to follow this one.
@@ -69,6 +69,7 @@ class RealNode(unittest.TestCase):
             right = self.bob.observe(finding=wrong.finding, evidence=[Evidence("log")])
             rose = next(watch)
             self.assertEqual((rose.id, rose.count, rose.own_evidence, rose.roster), (right.finding, 2, 1, 3))
+            self.assertEqual([(r.verdict, r.count, r.open_count) for r in rose.rivals], [("other", 2, 2)])
             both = self.bob.derive([wrong.id, right.id], "summary", "hold")
             self.assertEqual(self.ann.retract(wrong.id, "wrong build").kind, "retract")
             fell = next(watch)

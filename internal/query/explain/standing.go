@@ -114,7 +114,7 @@ func (now *Standing) detail(v *query.View, s *query.Stage, asked *Question) (err
 		now.Rivals, err = rivalsOf(v, &now.Finding, asked.Joined)
 	}
 	if err == nil && now.Stands && asked.Open {
-		now.Sightings, err = v.OpenClaimsOf(&now.Finding, s, asked.Joined, asked.Sightings)
+		now.Sightings, err = v.OpenClaimsOf(&now.Finding, s, asked.Threshold, asked.Sightings)
 	}
 	return err
 }

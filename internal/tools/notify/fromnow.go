@@ -2,11 +2,21 @@ package notify
 
 import (
 	"context"
+	"time"
 
 	"tallowreach.example/echomem/client"
 )
 
-// skipStanding takes all that stands as reported. The node's watch names that as of the moment at which it is opened.
+// promptAnswer is how soon after the first start an answer must come to be taken as of that start.
+const promptAnswer = time.Second
+
+// mayBeNews reports whether a finding that the node names now may not have stood at the first start, as when it was confirmed
+// while the node was down. Only dates can tell, so an old bug that was seen again meanwhile is paged too.
+func (r *run) mayBeNews(e client.WatchEvent) bool {
+	return time.Since(r.SkipBefore).Abs() > promptAnswer && e.Version.Latest.After(r.SkipBefore.Add(-r.clockAhead))
+}
+
+// skipStanding takes all that stood at the first start as reported. The node's watch names what stands as it is opened.
 func (r *run) skipStanding(ctx context.Context) error {
 	t := r.hinted(false)
 	if r.If.Count > 0 {
@@ -17,12 +27,19 @@ func (r *run) skipStanding(ctx context.Context) error {
 		return err
 	}
 	defer stream.Close()
+	if r.clockAhead, err = r.Node.ClockAhead(ctx); err != nil {
+		return err
+	}
 	return r.skipNamed(ctx, stream)
 }
 
 // skipNamed reads a new watch with hints until it has named all that stood, and makes that the pager's place.
 func (r *run) skipNamed(ctx context.Context, stream *client.Stream[client.WatchEvent]) error {
 	r.agenda = newAgenda()
+	ask := map[string]bool{}
+	for id := range r.Standing { // an earlier try named these, and they may have fallen since
+		ask[id] = true
+	}
 	for {
 		switch e := next(stream); {
 		case r.waitedOut(ctx, e.err):
@@ -32,10 +49,12 @@ func (r *run) skipNamed(ctx context.Context, stream *client.Stream[client.WatchE
 			return e.err
 		case e.Hint == client.Named:
 			if r.If.Count == 0 {
-				r.Resume = place{EventID: e.position}
+				r.Resume = place{e.position, ask}
 			}
 			return nil
 		case e.ID == "":
+		case r.mayBeNews(e.WatchEvent):
+			ask[e.ID] = true
 		case r.If.Count > 0:
 			if err := r.skipSubject(ctx, e.Subject); err != nil {
 				return err
@@ -50,7 +69,7 @@ func (r *run) skipSubject(ctx context.Context, subject string) error {
 	err := r.askAfterSubject(ctx, subject)
 	for err == nil && r.agenda.hasQuestion() {
 		var now client.Standing
-		if now, err = r.ask(ctx, r.agenda.next()); err == nil && now.Leader == now.ID {
+		if now, err = r.ask(ctx, r.agenda.next()); err == nil && now.Leader == now.ID && !r.mayBeNews(now.WatchEvent) {
 			r.remember(now.ID, r.Selection.knownOf(now.WatchEvent, now.Sightings))
 		}
 	}

@@ -22,6 +22,8 @@ type memory struct {
 	Selection selection `json:"selection"`
 	// Name sets this file's keys apart from those of every other.
 	Name string `json:"name,omitempty"`
+	// SkipBefore is the first start of a pager from now, until it has learnt what stood then.
+	SkipBefore time.Time `json:"skip_before,omitzero"`
 	// Standing holds the findings that were reported, and not since as fallen, by id.
 	Standing map[string]known `json:"standing"`
 	Resume   place            `json:"resume,omitzero"`

@@ -73,13 +73,18 @@ var errRefused = errors.New("the receiver refused it")
 // page runs a pager for a minute, and returns the keys of its reports. The receiver refuses one that is wanted with a "!", which ends the run.
 func page(t *testing.T, node *fakeNode, path string, want ...string) (keys []string) {
 	t.Helper()
+	return pageAt(t, client.Threshold{MinCount: 2}, node, path, want...)
+}
+
+func pageAt(t *testing.T, threshold client.Threshold, node http.RoundTripper, path string, want ...string) (keys []string) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var got []string
 		err := Pager{
 			Node:      client.New("http://node", "", client.HTTPClient(&http.Client{Transport: node}), client.RetryFor(0)),
-			Threshold: client.Threshold{MinCount: 2}, Waiting: func(error) {},
+			Threshold: threshold, Waiting: func(error) {},
 			Deliver: func(r Report) error {
 				text := fmt.Sprintf("%d %s%s", r.Number, map[bool]string{false: "+", true: "-"}[r.Fell], r.Subject)
 				keys = append(keys, r.Key)
@@ -210,4 +215,52 @@ func TestTheFilesOfEarlierReleasesKeepTheirMemory(t *testing.T) {
 			page(t, &fakeNode{name: "A", events: []string{"kept", "back"}}, path, "8 +back", "9 -lost")
 		})
 	}
+}
+
+// A splitNode has one bug, with the sightings that it holds. Each is open or closed.
+type splitNode struct {
+	fakeNode
+	isOpen     map[string]bool
+	resolvedAt time.Time
+	majority   bool
+}
+
+func (n *splitNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/watch" {
+		return n.fakeNode.RoundTrip(r)
+	}
+	now := client.Standing{WatchEvent: n.standing("bug"), Leader: "bug", Majority: n.majority}
+	now.ResolvedAt, now.Version.Steps = n.resolvedAt, len(n.isOpen)
+	for id, open := range n.isOpen {
+		remembered := strings.Contains(r.URL.Query().Get("sightings"), id)
+		switch {
+		case open && remembered:
+			now.Open++
+		case remembered:
+			now.Closed++
+		}
+		if open {
+			now.Sightings = append(now.Sightings, id)
+		}
+	}
+	w := httptest.NewRecorder()
+	_ = json.NewEncoder(w).Encode(now)
+	return w.Result(), nil
+}
+
+func TestAMoveAcrossASplitDoesNotPageARegressionTwice(t *testing.T) {
+	path, fixedAt := filepath.Join(t.TempDir(), "state"), time.Unix(1000, 0)
+	on := func(name string, node splitNode, want ...string) {
+		node.name, node.events = name, []string{"bug"}
+		pageAt(t, client.Threshold{MinCount: 2, Open: true}, &node, path, want...)
+	}
+	before := splitNode{isOpen: map[string]bool{"first": true}}
+	after := splitNode{isOpen: map[string]bool{"first": false, "second": true}, resolvedAt: fixedAt}
+	on("A", before, "1 +bug")
+	on("B", after, "2 -bug", "3 +bug")
+	on("C", before)
+	after.majority = true
+	on("D", after)
+	after.isOpen, after.resolvedAt = map[string]bool{"first": false, "second": false, "third": true}, fixedAt.Add(time.Hour)
+	on("E", after, "4 -bug", "5 +bug")
 }

@@ -45,14 +45,25 @@ func (r *run) settle(now client.Standing) error {
 		return r.report(rise, now.Sightings)
 	case r.Threshold.Changes && is.Count != was.Count:
 		return r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
+	case isBehind(now, was):
+		return nil
 	}
 	return r.note(now.ID, is)
 }
 
-// regressed reports whether a resolve has closed all the sightings that a standing finding was remembered by.
+// regressed reports whether a resolve has closed all the sightings that a standing finding was remembered by, or enough to make it fall.
 // Where they are withdrawn or have expired, any later resolve is taken to have: a second page is better than none.
 func regressed(now client.Standing, was, is known) bool {
-	return now.Open == 0 && (now.Closed > 0 || is.ResolvedAt.After(was.ResolvedAt))
+	if now.Open > 0 {
+		return now.FellAtResolve
+	}
+	return now.Closed > 0 || is.ResolvedAt.After(was.ResolvedAt)
+}
+
+// isBehind reports whether a node that is cut off lacks some of the remembered sightings. Its own may be ones that a resolve
+// across the split has closed, so to remember them would page that regression again at the heal.
+func isBehind(now client.Standing, was known) bool {
+	return !now.Majority && now.Open+now.Closed < len(was.Sightings)
 }
 
 // rise reports a finding that stands, unless its group has been reported, or has another leader. Then that one is asked after.
