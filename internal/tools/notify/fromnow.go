@@ -13,7 +13,21 @@ const promptAnswer = time.Second
 // mayBeNews reports whether a finding that the node names now may not have stood at the first start, as when it was confirmed
 // while the node was down. Only dates can tell, so an old bug that was seen again meanwhile is paged too.
 func (r *run) mayBeNews(e client.WatchEvent) bool {
-	return time.Since(r.SkipBefore).Abs() > promptAnswer && e.Version.Latest.After(r.SkipBefore.Add(-r.clockAhead))
+	return time.Since(r.SkipBefore).Abs() >= promptAnswer && e.Version.Latest.After(r.SkipBefore.Add(-r.clockAhead))
+}
+
+// beginFromNow skips what stands, if the node answers promptly. If not, it saves the time of this start, which must outlast a restart.
+func (r *run) beginFromNow(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, promptAnswer)
+	defer cancel()
+	r.SkipBefore = time.Now()
+	if err := r.skipStanding(ctx); err != nil {
+		clear(r.Standing)
+		clear(r.joinedTo)
+		return r.rewrite()
+	}
+	r.SkipBefore = time.Time{}
+	return nil
 }
 
 // skipStanding takes all that stood at the first start as reported. The node's watch names what stands as it is opened.
