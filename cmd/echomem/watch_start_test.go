@@ -32,11 +32,14 @@ func TestAStreamBeginsAtOnceAndOnALineOfItsOwn(t *testing.T) {
 				}
 			case r.URL.Path == "/v1/claims":
 				_, _ = io.WriteString(w, `{"claims":[{"id":"a"}]}`)
-			case r.Header.Get("Last-Event-ID") != "":
+			case r.URL.Query().Has("hints"): // nothing stands at the start
+				begin()
+				_, _ = io.WriteString(w, "id: 0\n\nid: 0\ndata: {\"hint\":\"named\"}\n\n")
+			case r.URL.Path == "/v1/feed" && r.Header.Get("Last-Event-ID") != "":
 				w.WriteHeader(http.StatusGone)
 			default:
 				begin()
-				_, _ = io.WriteString(w, "id: 0\n\nid: 0\ndata: {\"hint\":\"named\"}\n\nid: 1\ndata: {\"id\":\"a\"}\n\n")
+				_, _ = io.WriteString(w, "id: 0\n\nid: 1\ndata: {\"id\":\"a\"}\n\n")
 			}
 		}))
 		const cut = `{"id":"cut sho`

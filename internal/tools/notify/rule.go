@@ -57,7 +57,9 @@ func regressed(now client.Standing, was, is known) bool {
 	if now.Open > 0 {
 		return now.FellAtResolve
 	}
-	return now.Closed > 0 || is.ResolvedAt.After(was.ResolvedAt)
+	// A state of release 0.5.0 has a ResolvedAt and no Resolves.
+	resolvedSince := is.ResolvedAt.After(was.ResolvedAt) || was.Resolves > 0 && is.Resolves > was.Resolves
+	return now.Closed > 0 || resolvedSince
 }
 
 // isBehind reports whether a node that is cut off lacks some of the remembered sightings. Its own may be ones that a resolve
