@@ -71,10 +71,9 @@ func TestFoundersFromTheirBundlesBeginNoSecondLab(t *testing.T) {
 	})
 }
 
-func TestALabThatStartsLateWaitsToBeFounded(t *testing.T) {
+func TestANewLabWaitsToBeFounded(t *testing.T) {
 	t.Parallel()
-	l := lab.New(t, lab.Plan{Nodes: 1, Binary: lab.SkewableBinary(t)})
-	l.Skew(0, 11*time.Minute)
+	l := lab.New(t, lab.Plan{Nodes: 1, Init: []string{"--no-found"}})
 	l.Start(0)
 	wantUnfounded(t, l, 0)
 	a := agentOf(t, l, 0, 0)
@@ -84,6 +83,18 @@ func TestALabThatStartsLateWaitsToBeFounded(t *testing.T) {
 	wantUnfounded(t, l, 0)
 	l.Found(0)
 	l.Await("ready", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Claims == 1 }, 0)
+}
+
+func TestATrialLabBeginsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	l := lab.New(t, lab.Plan{Nodes: 1})
+	install := copyAside(t, l.NodeDir(0))
+	l.Start(0)
+	l.AwaitReady(0)
+	l.Kill(0)
+	install()
+	l.Start(0)
+	wantUnfounded(t, l, 0)
 }
 
 // The lab founded itself, so only its node knows that this would be a second time.
