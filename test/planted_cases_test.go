@@ -68,6 +68,13 @@ func (c rareCase) resolved() {
 	c.cite(httpapi.Resolve, c.observe())
 }
 
+func (c rareCase) aRunAgainAfterItsResolve() {
+	log := c.observation()
+	log.Run = "job"
+	c.cite(httpapi.Resolve, c.run.Publish(c.node, c.agent, log))
+	c.run.Publish(c.node, c.agent, log)
+}
+
 func (c rareCase) witnessesAndARetractedKey() {
 	keyed := c.observation()
 	keyed.Run, keyed.Key = "import", "first"

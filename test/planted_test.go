@@ -55,6 +55,7 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	// A finding falls about once in 600 claims, so the usual load can bring none.
 	"many-falls": func(t *testing.T, plan lab.Plan) *recorded {
 		run := recordAt(t, lab.Up(t, plan), 1000)
+		run.play("old-run", rareCase.aRunAgainAfterItsResolve)
 		time.Sleep(12 * time.Second)
 		return run
 	},

@@ -36,7 +36,7 @@ Two files of special cases moved or marked sightings whose node held the resolve
 - Needless reopenings: an old sighting that was on its way, a job's second log (824), a crash in old code after a resolve with no `--at` (5092b), and a finding that is joined later. Each is evidence that the resolver had not seen.
   `--built-at` with `--at` prevents them. Once a finding has a `built_at`, a resolve needs `at`, which ends 3352c.
 - A resolve is up to 160 KiB, and signing one goes over its group's claims. We did not time that.
-- The history checker cannot know what a node held, so it allows both answers for a claim that may have been on its way.
+- The history checker cannot know what a node held. With bounds alone it missed a planted bug, so it also reads each resolve's list from the audit's blocks.
 - Below level 5, dates decide alone, since the special cases are gone.
 
 Topic: Counting

@@ -9,7 +9,7 @@ import (
 )
 
 // From feature level 5 on, a resolve closes only what its node held. With an `at`, it closes only what is dated up to that,
-// and also any code from before it. No reply says what the node held, so a claim that was on its way may be open or closed.
+// and also any code from before it. It must close what its node surely held, and what its block lists, if the audit has that.
 
 const listingLevel = 5
 
@@ -91,23 +91,38 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 		return true
 	case root.request.Run == "" && root.request.BuiltAt != "":
 		return before && !r.movable
+	case len(times) > 0 && !slices.ContainsFunc(times, func(time span) bool { return !r.mustCloseTime(f, time) }):
+		return true
+	case root.request.Run == "" && len(c.roots) == 1 && r.lists(root.at):
+		return true
 	case !r.mustHaveSeen(c):
-		return len(times) > 0 && !slices.ContainsFunc(times, func(time span) bool { return !r.mustCloseTime(f, time) })
+		return false
 	case r.movable:
 		return !mayGoByBuild(f, root)
 	}
 	return before && c.clock <= r.at
 }
 
-// mustHaveSeen is false of all claims if the node may have lacked the resolve's parent, and so not known its finding.
+func (r closer) lists(date history.Time) bool {
+	_, listed := slices.BinarySearch(r.signing.blocks[r.id].Seen, date)
+	return listed
+}
+
+// mustHaveSeen goes by the block alone if the node may have lacked the resolve's parent, and so not known its finding.
 func (r closer) mustHaveSeen(c *claim) bool {
+	if r.lists(c.at) {
+		return true
+	}
 	reached := c.finding == r.finding || slices.Contains(r.reached, c.finding)
 	return reached && r.signing.mustHold(c) && r.signing.mustHold(r.parents[0])
 }
 
 // mustCloseTime reports whether a run's time is surely that of older code, or the date of an observation that the resolve lists.
 func (r closer) mustCloseTime(f *finding, time span) bool {
-	return time.least == time.most && slices.ContainsFunc(f.claims, func(c *claim) bool {
+	if time.least != time.most {
+		return false
+	}
+	return r.lists(history.Time(time.most)) || slices.ContainsFunc(f.claims, func(c *claim) bool {
 		switch {
 		case c.request.Run == "" || int(c.tested()) != time.most:
 			return false

@@ -143,6 +143,8 @@ type Block struct {
 	// Version and After are the payload's.
 	Version uint64 `json:"version,omitempty"`
 	After   Time   `json:"after,omitempty"`
+	// Seen has the first date of each span that a resolve lists.
+	Seen []Time `json:"seen,omitempty"`
 }
 
 // Time is microseconds since 1970 on the recorder's clock.

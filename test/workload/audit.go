@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -238,7 +239,7 @@ func (r *Run) sample(node int) {
 
 // summed reads a block as docs/reference/formats.md says. The version of one that cannot be read is 0.
 func summed(block httpapi.Block) history.Block {
-	const version, after = 0, 15
+	const version, after, seen, spanSize = 0, 15, 25, 20
 	sum := sha256.Sum256(block.Payload)
 	b := history.Block{ID: block.ID, Hash: hex.EncodeToString(sum[:])}
 	var items []cbor.RawMessage
@@ -247,6 +248,12 @@ func summed(block httpapi.Block) history.Block {
 	}
 	if len(items) > after {
 		_ = cbor.Unmarshal(items[after], &b.After)
+	}
+	var spans []byte
+	if len(items) > seen && cbor.Unmarshal(items[seen], &spans) == nil {
+		for ; len(spans) >= spanSize; spans = spans[spanSize:] {
+			b.Seen = append(b.Seen, history.Time(binary.BigEndian.Uint64(spans[4:])))
+		}
 	}
 	return b
 }
