@@ -214,6 +214,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Checking conclusions, resolves and expiry by cuts](design/checking-conclusions.md)
 - [Checking what an answer says of itself](design/checking-coverage.md)
 - [Checking the promises from outside](design/checking.md)
+- [CI in three lanes](design/ci-in-three-lanes.md)
 - [Corners that had no test](design/corners-that-had-no-test.md)
 - [Rules that the second tree hid](design/rules-behind-two-trees.md)
 - [Slewing a clock, and making a machine slow, in tests](design/slews-and-slow-machines.md)
@@ -1363,6 +1364,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 ### Reviews and whole-lab checks
 
 - [Expiry reopened and lost joined bugs](bugs/1780-expiry-reopened-and-lost-joined-bugs.md)
+- [8550 to 8554. What a test of backups, proofs and the floor found](bugs/8550-what-a-test-of-backups-and-proofs-found.md)
 
 ### Tests
 
