@@ -48,4 +48,4 @@ Each is one run of the bug's own case on real processes, on a busy machine.
 
 ## What it costs
 
-Each report takes one round trip, and a fall 5 s. `--from now` on a node that is down skips what is confirmed until the node answers, where it used to page that.
+Each report takes one round trip, and a fall 5 s. `--from now` on a node that is down skips what is confirmed until the node answers, where it used to page that. (Superseded by [8501](../bugs/8500-the-new-pager-missed-or-repeated-pages.md), which also widens the rule for a regression.)
