@@ -96,7 +96,7 @@ type Claim struct {
 	Method       string      `json:"method,omitempty" doc:"The source's."`
 	Copy         bool        `json:"copy,omitzero" doc:"The source says that somebody else saw it."`
 	BuiltAt      time.Time   `json:"built_at,omitzero" doc:"The source's."`
-	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise. Only release 0.5.0 signed it."`
+	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise. Only a resolve from below feature level 5 needs it."`
 	About        []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
 	Retracted    bool        `json:"retracted,omitzero" doc:"Its source was withdrawn. Its count does not change."`
 	WithdrawnBy  Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`

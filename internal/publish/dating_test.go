@@ -10,6 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/arrivals"
 )
 
 // datingNode is a publisher with two agents, on a simulated clock.
@@ -26,20 +27,31 @@ func (caughtUp) Now() time.Time { return time.Now() }
 func (caughtUp) InSync() bool   { return true }
 
 func withDatingNode(t *testing.T, test func(*datingNode)) {
+	withNodeAtLevel4(t, func(n *datingNode) {
+		n.raiseLevel(Version8Level)
+		test(n)
+	})
+}
+
+func withNodeAtLevel4In(t *testing.T, state arrivals.Lab, test func(*datingNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		lab, peer, n := identitytest.NewLab(t), fullPeer{make(chan struct{})}, &datingNode{t: t}
 		close(peer.room)
 		n.Publisher, n.ann = publisherIn(t, lab, peer)
 		n.bob, n.lab = lab.AddCurator("b", "n"), lab
-		level, err := lab.Authority.RaiseLevel(Version8Level)
-		if _, addErr := n.Registry.Add(append(lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
-			t.Fatal(err, addErr)
-		}
-		n.Store.SignersChanged()
-		n.Store.FollowLab(caughtUp{})
+		n.raiseLevel(identity.CountingLevel)
+		n.Store.FollowLab(state)
 		time.Sleep(time.Microsecond)
 		test(n)
 	})
+}
+
+func (n *datingNode) raiseLevel(to int) {
+	level, err := n.lab.Authority.RaiseLevel(to)
+	if _, addErr := n.Registry.Add(append(n.lab.Registry().View().Records(), level)...); errors.Join(err, addErr) != nil {
+		n.t.Fatal(err, addErr)
+	}
+	n.Store.SignersChanged()
 }
 
 // say sends a batch, lets a moment pass, and returns the last id.

@@ -25,7 +25,7 @@ func TestADoubtedDiskMovesNoRequestPastARetraction(t *testing.T) {
 	fast := time.Now().Add(20 * time.Second)
 	lost := asOf(fast, sighting)
 	p.Doubted = func() bool { return true }
-	again := send(t, p, agent, asOf(fast.Add(time.Second), sighting))[0]
+	again := send(t, p, agent, asOf(fast.Add(1500*time.Millisecond), sighting))[0]
 	undone := send(t, p, agent, asOf(fast.Add(2*time.Second), retractionOf(again.ID)))[0]
 	if again.Err != nil || undone.Err != nil {
 		t.Fatalf("requests that need no moving gave %v and %v", again.Err, undone.Err)

@@ -14,7 +14,8 @@ import (
 type Dated struct {
 	Origin      string
 	At, OwnTime uint64
-	Observes    bool
+	// Resolves is set for a resolve that goes by its date.
+	Observes, Resolves bool
 
 	seq uint64
 }
@@ -36,7 +37,7 @@ func (v *View) appendDated(found []Dated, s *Stage, query DatedQuery) (_ []Dated
 		if own > c.At && c.States() && !c.Observes() {
 			own = v.ownTime(&err)(c)
 		}
-		found = append(found, Dated{origin, c.At, own, c.Observes(), c.Seq})
+		found = append(found, Dated{origin, c.At, own, c.Observes(), false, c.Seq})
 		return err
 	})
 	return found, err
@@ -60,7 +61,14 @@ func (q *Queries) StatementsDated(id claim.FindingID, query DatedQuery) ([]Dated
 // HeardBy returns a test of whether this node is sure to have accepted a claim by a time of its present clock.
 func (q *Queries) HeardBy(at uint64) (func(Dated) bool, error) {
 	return Answer(context.Background(), q, func(v *View) (func(Dated) bool, error) {
-		mark, err := v.MarkBefore(v.Arrivals.Reached(time.UnixMicro(int64(at))).End)
-		return func(c Dated) bool { return c.seq < mark.Claims }, err
+		heard, err := v.acceptedBy(at)
+		return func(c Dated) bool { return c.seq < heard }, err
 	})
+}
+
+// acceptedBy returns a seq below which this node is sure to have had every claim by a time of its present clock.
+func (v *View) acceptedBy(at uint64) (uint64, error) {
+	point := v.Arrivals.Reached(time.UnixMicro(int64(at)))
+	mark, err := v.MarkBefore(point.End)
+	return mark.Claims, err
 }
