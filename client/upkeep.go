@@ -64,6 +64,7 @@ type Misdated struct {
 	Uncovered    int          `json:"uncovered,omitzero" doc:"The claims that may have been made then, and are not covered."`
 	UncoveredIDs []string     `json:"uncovered_ids,omitempty" doc:"Up to 100 of those."`
 	Doubts       []string     `json:"doubts,omitempty" doc:"Each reason why the void may leave something, in a phrase for people."`
+	Claims       int          `json:"claims,omitzero" doc:"Only a node of 0.5.0 gives it: how many claims it would name."`
 }
 
 // NamedClaim is a claim that a void names.

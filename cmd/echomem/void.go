@@ -58,13 +58,23 @@ func (f *voidFlags) check() error {
 
 func (f *voidFlags) ask(s *session, node *client.Client, agent string) (client.Falls, error) {
 	if f.after == "" {
-		return node.PreviewVoid(s.ctx, agent, f.since, f.until)
+		falls, err := node.PreviewVoid(s.ctx, agent, f.since, f.until)
+		falls.Misdated = withOlderNodesDoubt(falls.Misdated)
+		return falls, err
 	}
 	after, _, err := s.anyID(f.after)
 	if err != nil {
 		return client.Falls{}, err
 	}
 	return node.PreviewVoidAfter(s.ctx, agent, after)
+}
+
+// withOlderNodesDoubt leaves uncovered what a node of 0.5.0 has found, since that gives neither ids nor doubts.
+func withOlderNodesDoubt(m client.Misdated) client.Misdated {
+	if m.Uncovered, m.Claims = m.Uncovered+m.Claims, 0; m.Uncovered > 0 && len(m.Doubts) == 0 {
+		m.Doubts = []string{"this node runs an earlier release, so use that release's command, or run this again after `echomem upgrade finalize`"}
+	}
+	return m
 }
 
 func (f *voidFlags) preview(s *session, args []string) error {
