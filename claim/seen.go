@@ -45,17 +45,26 @@ type Sighting struct {
 	At     uint64
 }
 
+// span returns what lists the sighting. A date to the microsecond names it whoever signs, so a copy of a run stays closed once
+// its first claim is retracted. A coarser one does not: another agent's slow clock may well read 12:00:07 too.
+func (s Sighting) span() Span {
+	const millisecond = 1000
+	if s.At%millisecond == 0 {
+		return Span{s.Origin, s.At, s.At}
+	}
+	return Span{AnyOrigin, s.At, s.At}
+}
+
 // SeenOf returns the list of some sightings, which it reorders. It has the latest MaxSeenDates dates, and one span for each origin's older ones.
 func SeenOf(sightings []Sighting) Seen {
-	slices.SortFunc(sightings, func(a, b Sighting) int { return cmp.Compare(b.At, a.At) })
+	slices.SortFunc(sightings, func(a, b Sighting) int { return cmp.Or(cmp.Compare(b.At, a.At), cmp.Compare(a.Origin, b.Origin)) })
 	var spans []Span
 	for len(sightings) > 0 {
-		at := sightings[0].At
-		if len(spans) == 0 || spans[len(spans)-1].From != at {
+		if span := sightings[0].span(); len(spans) == 0 || spans[len(spans)-1] != span {
 			if len(spans) == MaxSeenDates {
 				break
 			}
-			spans = append(spans, Span{AnyOrigin, at, at})
+			spans = append(spans, span)
 		}
 		sightings = sightings[1:]
 	}

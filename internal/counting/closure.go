@@ -43,8 +43,10 @@ func Newest(a, b uint64) uint64 {
 type closure struct {
 	// until is the least time that is later than those which go by their dates, and fixed the latest FixedAt.
 	until, fixed uint64
-	dates        map[uint64]bool
+	dates        map[claim.Sighting]bool
 	spans        map[claim.OriginTag][]claim.Span
+	// byOrigin is set if some of the dates hold for one origin only.
+	byOrigin bool
 }
 
 // add takes in a resolve.
@@ -54,12 +56,13 @@ func (c *closure) add(resolve *claim.Claim) {
 		return
 	}
 	if c.dates == nil {
-		c.dates, c.spans = map[uint64]bool{}, map[claim.OriginTag][]claim.Span{}
+		c.dates, c.spans = map[claim.Sighting]bool{}, map[claim.OriginTag][]claim.Span{}
 	}
 	c.fixed = max(c.fixed, resolve.FixedAt)
 	for span := range resolve.Seen.Spans {
-		if span.Origin == claim.AnyOrigin && span.From == span.To {
-			c.dates[span.From] = true
+		if span.From == span.To {
+			c.dates[claim.Sighting{Origin: span.Origin, At: span.From}] = true
+			c.byOrigin = c.byOrigin || span.Origin != claim.AnyOrigin
 			continue
 		}
 		inside := func(s claim.Span) bool { return span.From <= s.From && s.To <= span.To }
@@ -68,11 +71,14 @@ func (c *closure) add(resolve *claim.Claim) {
 }
 
 func (c *closure) lists(origin string, date uint64) bool {
-	if c.dates[date] || len(c.spans) == 0 {
-		return c.dates[date]
+	if c.dates[claim.Sighting{Origin: claim.AnyOrigin, At: date}] {
+		return true
+	} else if len(c.spans) == 0 && !c.byOrigin {
+		return false
 	}
+	tag := claim.TagOf(origin)
 	covers := func(s claim.Span) bool { return s.From <= date && date <= s.To }
-	return slices.ContainsFunc(c.spans[claim.TagOf(origin)], covers) || slices.ContainsFunc(c.spans[claim.AnyOrigin], covers)
+	return c.dates[claim.Sighting{Origin: tag, At: date}] || slices.ContainsFunc(c.spans[tag], covers) || slices.ContainsFunc(c.spans[claim.AnyOrigin], covers)
 }
 
 // closes reports whether one of a claim's times is closed.
@@ -88,7 +94,7 @@ func (c *closure) closes(time uint64, of *Claim, origin string) bool {
 	return time&ofCode != 0 || c.lists(origin, dateOf(time)) || c.lists(origin, of.At)
 }
 
-func (c *closure) bytes() int { return 24*len(c.dates) + 96*len(c.spans) }
+func (c *closure) bytes() int { return 32*len(c.dates) + 96*len(c.spans) }
 
 // times yields those of a live claim: of its roots with no run together, and of each other root's act and report.
 func (r *Evaluation) times(i int32, yield func(time uint64)) {

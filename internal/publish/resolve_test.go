@@ -176,3 +176,17 @@ func TestAResolveOfVeryManySightingsClosesThemAndNoOtherOrigins(t *testing.T) {
 		n.want("after a sighting that a slow clock dates among the oldest", 2, 1)
 	})
 }
+
+func TestACoarseClockHidesNoRegressionAmongAnotherOriginsDates(t *testing.T) {
+	for _, tick := range []time.Duration{time.Second, time.Millisecond} {
+		for _, crashes := range [][2]claim.Claim{{sighting, sighting}, {logOf("1"), logOf("2")}} {
+			withDatingNode(t, func(n *datingNode) {
+				shared := time.Now().Truncate(tick)
+				n.say(n.bob, in(0, resolveOf(n.say(n.ann, dated(shared, crashes[0])))))
+				n.want("after the resolve", 1, 0)
+				n.say(n.bob, dated(shared, crashes[1]))
+				n.want(fmt.Sprint("after a regression by a slow clock with a tick of ", tick), 2, 1)
+			})
+		}
+	}
+}

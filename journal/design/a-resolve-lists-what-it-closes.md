@@ -37,6 +37,6 @@ Two files of special cases moved or marked sightings whose node held the resolve
   `--built-at` with `--at` prevents them. Once a finding has a `built_at`, a resolve needs `at`, which ends 3352c.
 - A resolve is up to 160 KiB, and signing one goes over its group's claims. We did not time that.
 - The history checker cannot know what a node held. With bounds alone it missed a planted bug, so it also reads each resolve's list from the audit's blocks.
-- Below level 5, dates decide alone, since the special cases are gone.
+- Below level 5, dates decided alone, since the special cases were gone. Superseded: [they are back](../bugs/8650-resolves-across-an-upgrade-and-equal-dates.md) for resolves that go by date.
 
 Topic: Counting

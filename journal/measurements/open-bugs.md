@@ -8,6 +8,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
+| Wrong answer | [8653](../bugs/8650-resolves-across-an-upgrade-and-equal-dates.md) | Past 4,096 dates in a finding, a resolve hides a regression that an agent's own clock dates among its older sightings. With fewer, it hides one that has the very date of a listed one. | [8653](../../test/open/8653-a-resolve-hides-a-regression-among-its-origins-own-dates.py) |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
