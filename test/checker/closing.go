@@ -9,9 +9,13 @@ import (
 )
 
 // From feature level 5 on, a resolve closes only what its node held. With an `at`, it closes only what is dated up to that,
-// and also any code from before it. It must close what its node surely held, and what its block lists, if the audit has that.
+// and also any code from before it. It must close what its node surely held. If the audit has its block, it closes just what that lists.
 
-const listingLevel = 5
+const (
+	listingLevel, listingVersion = 5, 8
+	// mostListed is how many dates a block lists one by one. Older ones are in spans, which the history leaves out.
+	mostListed = 4096
+)
 
 func listsSightings(e *history.Event) bool {
 	return e != nil && slices.ContainsFunc(e.Statuses, func(s httpapi.Status) bool { return s.FeatureLevel >= listingLevel })
@@ -37,7 +41,7 @@ func (v view) closersOf(resolves []*claim) (closers []closer) {
 		if v.mayBeRecovering(c.node, c.sent, signed) {
 			signing.Start = 0
 		}
-		lists := listsSightings(v.began)
+		lists := listsSightings(v.began) || v.blocks[c.id].Version >= listingVersion
 		closers = append(closers, closer{c, !lists, lists || listsSightings(v.agreement), signing, v.members(c.finding, signing.mustJoin)})
 	}
 	return closers
@@ -81,6 +85,50 @@ func (r closer) mayClose(f *finding, root *claim, late span) bool {
 	return slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
 }
 
+// mayListWithin reports whether the resolve can list a date within some bounds.
+func (r closer) mayListWithin(time span) bool {
+	b := r.signing.blocks[r.id]
+	if b.Version < listingVersion || len(b.Seen) >= mostListed {
+		return true
+	}
+	i, _ := slices.BinarySearch(b.Seen, history.Time(time.least))
+	return i < len(b.Seen) && int(b.Seen[i]) <= time.most
+}
+
+// kindsOf reports whether a time in f can be a built_at, and whether it can be an observation's date.
+func (m *model) kindsOf(f *finding, root *claim, time span) (code, date bool) {
+	if root.request.Run == "" {
+		return root.request.BuiltAt != "", root.request.BuiltAt == ""
+	} else if time.least != time.most {
+		return mayGoByBuild(f, root), true
+	}
+	code = m.builds[history.Time(time.most)]
+	return code, !code || m.dates[history.Time(time.most)]
+}
+
+// mayCloseTime reports whether its block can close one of the times that c has from a root.
+func (r closer) mayCloseTime(f *finding, c, root *claim, time span) bool {
+	code, date := r.signing.kindsOf(f, root, time)
+	olderCode := code && !r.movable && time.least <= int(r.at)
+	listed := date && (r.mayListWithin(time) || r.mayListWithin(span{int(c.at), int(c.at)}))
+	return r.mayGoByDate || olderCode || listed
+}
+
+// blockClosesTime reports whether its block surely does. several says that c may have several times with no run.
+func (r closer) blockClosesTime(f *finding, c, root *claim, time span, several bool) bool {
+	code, date := r.signing.kindsOf(f, root, time)
+	olderCode := !r.mayGoByDate && !r.movable && time.most <= int(r.at)
+	named := !several
+	if root.request.Run != "" {
+		named = isForAllOrigins(time.most)
+	}
+	listed := r.lists(c.at) || named && time.least == time.most && r.lists(history.Time(time.most))
+	return (!code || olderCode) && (!date || listed)
+}
+
+// isForAllOrigins reports whether a listed date closes any origin's claim. One in whole milliseconds is listed for its own.
+func isForAllOrigins(date int) bool { return date%1000 != 0 }
+
 // mustClose reports whether it has to, as a root of c. One with a run has several times.
 func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) bool {
 	before := late.most <= int(r.at)
@@ -91,7 +139,7 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 		return true
 	case root.request.Run == "" && root.request.BuiltAt != "":
 		return before && !r.movable
-	case len(times) > 0 && !slices.ContainsFunc(times, func(time span) bool { return !r.mustCloseTime(f, time) }):
+	case len(times) > 0 && !slices.ContainsFunc(times, func(time span) bool { return !r.mustCloseTime(f, c, time) }):
 		return true
 	case root.request.Run == "" && len(c.roots) == 1 && r.lists(root.at):
 		return true
@@ -118,18 +166,22 @@ func (r closer) mustHaveSeen(c *claim) bool {
 }
 
 // mustCloseTime reports whether a run's time is surely that of older code, or the date of an observation that the resolve lists.
-func (r closer) mustCloseTime(f *finding, time span) bool {
+func (r closer) mustCloseTime(f *finding, of *claim, time span) bool {
 	if time.least != time.most {
 		return false
 	}
-	return r.lists(history.Time(time.most)) || slices.ContainsFunc(f.claims, func(c *claim) bool {
+	forAll := isForAllOrigins(time.most)
+	if forAll && r.lists(history.Time(time.most)) {
+		return true
+	}
+	return slices.ContainsFunc(f.claims, func(c *claim) bool {
 		switch {
 		case c.request.Run == "" || int(c.tested()) != time.most:
 			return false
 		case c.request.BuiltAt != "":
 			return !r.movable && c.tested() <= r.at
 		}
-		return r.mustHaveSeen(c) && (r.movable || c.clock <= r.at)
+		return (forAll || c.agent == of.agent) && r.mustHaveSeen(c) && (r.movable || c.clock <= r.at)
 	})
 }
 

@@ -254,6 +254,7 @@ func summed(block httpapi.Block) history.Block {
 		for ; len(spans) >= spanSize; spans = spans[spanSize:] {
 			b.Seen = append(b.Seen, history.Time(binary.BigEndian.Uint64(spans[4:])))
 		}
+		slices.Sort(b.Seen)
 	}
 	return b
 }
