@@ -80,6 +80,7 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 		heard, catchingUp := t.config.Clocks.Heard(rank)
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
+			report.Warnings = t.warnings.List()
 		}
 		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, mayHaveGoneBack(&report)}
 		switch {
@@ -121,7 +122,7 @@ func (t *Table) goneBack() (keys []uint64) {
 	return slices.Compact(keys)
 }
 
-// absentWarning says that the lab is near to stopping its reads. Its words do not change with the number, or all nodes would report each change.
+// absentWarning says that the lab is near to stopping its reads.
 func (t *Table) absentWarning() string {
 	r, silent := t.links.Roster(), 0
 	for rank := range r.Nodes {

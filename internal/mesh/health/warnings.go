@@ -37,6 +37,14 @@ func (w *Warnings) List() []string {
 	return slices.DeleteFunc(slices.Clone(w[:]), func(text string) bool { return text == "" })
 }
 
+// ofNode returns those that a report carries. It leaves out those that only say which peers are away: every node sees that for
+// itself, and in an outage all would send it to all.
+func (w *Warnings) ofNode() []string {
+	own := *w
+	own[Unreachable], own[Absent] = "", ""
+	return own.List()
+}
+
 // Warnings returns this node's, as of the last Advance.
 func (t *Table) Warnings() *Warnings { return t.warnings }
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/roster"
 	"tallowreach.example/echomem/internal/mesh/wire"
@@ -160,15 +161,21 @@ func medianPerCore(counts []wire.Sharing) float64 {
 	return 0
 }
 
-// sharing returns what a node says of itself. Any node with a loopback address is on this machine, whatever host it names.
-func sharing(r *roster.Roster, cores Cores) wire.Sharing {
-	here, machine := 0, r.Self.Host
-	for i := range r.Nodes {
-		address, _ := netip.ParseAddrPort(r.Nodes[i].Address)
-		if r.Nodes[i].Host == r.Self.Host || address.Addr().IsLoopback() {
-			here, machine = here+1, min(machine, r.Nodes[i].Host)
+// OnMachine counts the nodes on a host's machine, and names that. Any node with a loopback address is on it, whatever host it names.
+func OnMachine(host string, nodes []identity.Node) (here int, machine string) {
+	machine = host
+	for i := range nodes {
+		address, _ := netip.ParseAddrPort(nodes[i].Address)
+		if nodes[i].Host == host || address.Addr().IsLoopback() {
+			here, machine = here+1, min(machine, nodes[i].Host)
 		}
 	}
+	return here, machine
+}
+
+// sharing returns what a node says of itself.
+func sharing(r *roster.Roster, cores Cores) wire.Sharing {
+	here, machine := OnMachine(r.Self.Host, r.Nodes)
 	if float64(here) <= cores.Count {
 		return wire.Sharing{Nodes: 1}
 	}

@@ -88,7 +88,7 @@ func (r *Repair) keepStanding() {
 // leavesToOthers reports whether a peer is not to be pulled from, because this node stands back. The first of a side
 // may look while enough is left to be worth a change of peer, for the slow link may be that peer's alone.
 func (r *Repair) leavesToOthers(peer *identity.Node) bool {
-	if kept := r.stand.keeps; kept != nil && kept.asked-kept.found > mendClaims {
+	if kept := r.stand.keeps; kept != nil && kept.amountsToMuch(kept.asked-kept.found) {
 		return false
 	}
 	return r.standsBack() && !r.wasBeside(peer, r.stand.sideAt)

@@ -38,6 +38,8 @@ type node struct {
 	slewedAt time.Duration
 	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
 	slowness, perBlock, busyUntil time.Duration
+	// bulkRest is how long it is told to rest after each piece of a backlog.
+	bulkRest time.Duration
 	// perID is what each id takes that a comparison reads.
 	perID time.Duration
 	// starved has it read no frame while that is busy, so its queue is in its sockets.
@@ -129,7 +131,7 @@ func (n *node) startAssuming(ready bool) {
 	n.packer = packing.NewPacker(func() int { return 1 })
 	n.machine = protocol.New(n.clock(), protocol.Config{
 		Name: n.peer.Name, Enrolment: n.key.Enrolment(), Store: n.store, Registry: cmp.Or(n.bundle, n.w.registry), OldRecords: n.bundle != nil, State: n.state, Save: n.save,
-		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer, Cores: n.cores(), Holds: n.savedHolds(),
+		Collector: &collector{node: n}, Context: context.Background(), Packer: n.packer, Cores: n.cores(), Holds: n.savedHolds(), BeginBulk: n.beginBulk,
 		Join:        func() error { return n.w.registry.Join(n.key) },
 		AssumeReady: ready, NoTree: n.w.noTree, Wall: n.wall, Rand: rand.New(rand.NewPCG(n.w.rand.Uint64(), 0)), Log: log,
 	})
@@ -137,6 +139,11 @@ func (n *node) startAssuming(ready bool) {
 	n.wake, n.wasReady, n.owed, n.checked = 0, false, n.w.settled, 0
 	n.checkedOf = make([]int, len(n.w.all))
 	n.input(func(time.Duration) {})
+}
+
+// beginBulk stands for pause.Begin.
+func (n *node) beginBulk() (end func() time.Duration) {
+	return func() time.Duration { return n.bulkRest }
 }
 
 func (n *node) save(state protocol.State) error {
