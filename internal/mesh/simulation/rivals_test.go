@@ -98,8 +98,8 @@ func justAfterABacklog(t *testing.T) (w *world, peer, n *node) {
 	peer, n = w.all[0], w.all[1]
 	w.fill(peer, 20_000)
 	w.run(10 * time.Second)
-	w.keep(peer, 200)
-	w.within(time.Second, "pulled", n.has(20_200))
+	w.keep(peer, 5000)
+	w.within(time.Second, "pulled", n.has(25_000))
 	return w, peer, n
 }
 
@@ -108,7 +108,7 @@ func TestAFewScatteredClaimsDoNotWaitAfterABacklog(t *testing.T) {
 	t.Parallel()
 	w, peer, n := justAfterABacklog(t)
 	w.keep(peer, 50)
-	w.within(time.Second, "pulled", n.has(20_250))
+	w.within(time.Second, "pulled", n.has(25_050))
 }
 
 func TestAPeerThatIsFarBehindIsSparedAfterABacklog(t *testing.T) {
@@ -125,7 +125,7 @@ func TestAPeerThatIsFarBehindIsSparedAfterABacklog(t *testing.T) {
 	w.keep(peer, 1)
 	w.run(2 * time.Second)
 	atMost(t, "bytes of requests", asked, 1000)
-	w.within(3*time.Second, "pulled", n.has(22_201))
+	w.within(3*time.Second, "pulled", n.has(27_001))
 }
 
 // The peer's one new claim lies behind the 20,000 that it lacks.
@@ -146,7 +146,7 @@ func TestABusyPeerIsSparedAnExpensiveComparison(t *testing.T) {
 	w.run(400 * time.Millisecond)
 	atMost(t, "bytes of requests", asked, 64<<10)
 	peer.tamper = nil
-	w.within(5*time.Second, "pulled", n.has(40_201))
+	w.within(5*time.Second, "pulled", n.has(45_001))
 }
 
 // The last node holds old claims that no peer will take, so each comparison that it makes is dear before it finds anything.
@@ -360,7 +360,7 @@ func TestAPeerAtALaterCutIsNotSpared(t *testing.T) {
 	}
 	w.keep(n, 2000)
 	w.keep(peer, 1)
-	w.within(2*time.Second, "pulled", n.has(22_201))
+	w.within(2*time.Second, "pulled", n.has(27_001))
 }
 
 // The first backlog shows the hub that its store is slow.

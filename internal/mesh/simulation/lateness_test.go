@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/internal/mesh/wire"
+)
+
+// work is what a lab has done beside passing live claims on.
+type work struct{ comparisons, dials, fetched, reports int }
+
+// workIn runs for a while, and returns the work of that time.
+func (w *world) workIn(d time.Duration) (done work) {
+	for _, n := range w.all {
+		n.tamper = func(message wire.Message) wire.Message {
+			switch m := message.(type) {
+			case *wire.Compare:
+				if m.First {
+					done.comparisons++
+				}
+			case *wire.Fetch:
+				done.fetched += len(m.Prefixes)
+			case *wire.Stream:
+				if m.Heartbeat != nil && m.Heartbeat.Health != nil {
+					done.reports += len(m.Heartbeat.Health.Reports)
+				}
+			}
+			return message
+		}
+	}
+	dials := w.dials - w.dialsToJoin
+	w.run(d)
+	done.dials = w.dials - w.dialsToJoin - dials
+	each(w.all, func(n *node) { n.tamper = nil })
+	return done
+}
+
+// Nothing is lost here. Every job waits so long that watermarks lapse, and reads are refused.
+func TestALabThatIsSlowedDownDoesNoMoreWork(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
+		t.Run(wait.String(), func(t *testing.T) {
+			t.Parallel()
+			w := running(t, setup{nodes: 40, rate: 300})
+			usual := w.workIn(30 * time.Second)
+			each(w.all, func(n *node) { n.slowness = wait })
+			slowed := w.workIn(30 * time.Second)
+			t.Errorf("usual %+v, slowed %+v, lapses %d changes %d", usual, slowed, w.all[20].lapses, w.linkChanges())
+			each(w.all, func(n *node) { n.slowness = 0 })
+			w.converge(5 * time.Second)
+		})
+	}
+}
+
+// Each node has about four neighbours to compare with.
+func TestNodesThatAllCatchUpAtOnceMakeFewComparisons(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 60, rate: 300})
+	for i, n := range w.sample(w.nodes) {
+		at := time.Duration(i) * 50 * time.Millisecond
+		w.after(at, n.kill)
+		w.after(at+2*time.Second, func() {
+			n.slowness = 200 * time.Millisecond
+			n.start()
+		})
+	}
+	w.run(5 * time.Second)
+	sent, total := w.countTraffic(), 0
+	w.within(time.Minute, "ready", w.allReady)
+	for _, s := range sent {
+		total += s.comparisons
+	}
+	atMost(t, "comparisons for each node", float64(total)/float64(w.nodes), 15)
+}
+
+func TestABacklogRestsWhenTheGateSaysSo(t *testing.T) {
+	t.Parallel()
+	const claims = 30_000
+	w := running(t, setup{nodes: 3})
+	w.fill(w.all[1], claims)
+	w.run(3 * time.Second)
+	n := w.all[2]
+	n.wipe()
+	n.bulkRest = time.Second
+	n.start()
+	w.within(time.Second, "pulling", n.has(1))
+	held := len(n.store.log)
+	w.run(800 * time.Millisecond)
+	atMost(t, "claims stored during the rest", len(n.store.log)-held, 0)
+	w.converge(time.Minute)
+}
+
+// They are fewer than make a backlog, and a node that is not ready used to keep them off the trees.
+func TestANodeThatHasMissedLittleCostsItsNeighboursNoPull(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20, rate: 300})
+	n := w.all[19]
+	n.kill()
+	w.run(8 * time.Second)
+	gaps := map[uint64]bool{}
+	n.tamper = func(message wire.Message) wire.Message {
+		if m, is := message.(*wire.Stream); is && m.Through != 0 {
+			gaps[m.Gap] = true
+		}
+		return message
+	}
+	n.bulkRest = time.Minute
+	n.start()
+	w.within(time.Second, "ready", w.allReady)
+	w.run(2 * time.Second)
+	atMost(t, "gaps, beside that with which a link starts", len(gaps)-1, 0)
+}
+
+func TestAnOutageMakesNoNodeSendAReport(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 30})
+	w.run(5 * time.Second)
+	each(w.all[12:], (*node).kill)
+	w.run(2 * time.Second)
+	atMost(t, "reports", w.workIn(15*time.Second).reports, 0)
+	if len(w.all[5].status().Warnings.List()) == 0 {
+		t.Error("the node does not warn of the outage")
+	}
+}
