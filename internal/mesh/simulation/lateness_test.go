@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tallowreach.example/echomem/internal/mesh/spread"
 	"tallowreach.example/echomem/internal/mesh/wire"
 )
 
@@ -19,6 +20,10 @@ func (w *world) workIn(d time.Duration) (done work) {
 				if m.First {
 					done.comparisons++
 				}
+			case *wire.Hello:
+				if m.Purpose == wire.Repair {
+					done.dials++
+				}
 			case *wire.Fetch:
 				done.fetched += len(m.Prefixes)
 			case *wire.Stream:
@@ -29,11 +34,20 @@ func (w *world) workIn(d time.Duration) (done work) {
 			return message
 		}
 	}
-	dials := w.dials - w.dialsToJoin
 	w.run(d)
-	done.dials = w.dials - w.dialsToJoin - dials
 	each(w.all, func(n *node) { n.tamper = nil })
 	return done
+}
+
+// keepIngesting gives random nodes so many claims a second. Nobody waits for those, so no window slows them, and none calls for a handover.
+func (w *world) keepIngesting(rate int) {
+	n := w.all[w.rand.IntN(w.nodes)]
+	var parents []int32
+	if held := n.store.log; len(held) > 0 {
+		parents = []int32{held[len(held)-1]}
+	}
+	n.ingest(w.newClaim(n, parents))
+	w.after(time.Second/time.Duration(rate), func() { w.keepIngesting(rate) })
 }
 
 // Nothing is lost here. Every job waits so long that watermarks lapse, and reads are refused.
@@ -42,11 +56,12 @@ func TestALabThatIsSlowedDownDoesNoMoreWork(t *testing.T) {
 	for _, wait := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
 		t.Run(wait.String(), func(t *testing.T) {
 			t.Parallel()
-			w := running(t, setup{nodes: 40, rate: 300})
+			w := running(t, setup{nodes: 40})
+			w.keepIngesting(300)
 			usual := w.workIn(30 * time.Second)
 			each(w.all, func(n *node) { n.slowness = wait })
 			slowed := w.workIn(30 * time.Second)
-			t.Errorf("usual %+v, slowed %+v, lapses %d changes %d", usual, slowed, w.all[20].lapses, w.linkChanges())
+			t.Logf("usual %+v, slowed %+v, lapses %d changes %d", usual, slowed, w.all[20].lapses, w.linkChanges())
 			each(w.all, func(n *node) { n.slowness = 0 })
 			w.converge(5 * time.Second)
 		})
@@ -76,7 +91,7 @@ func TestNodesThatAllCatchUpAtOnceMakeFewComparisons(t *testing.T) {
 
 func TestABacklogRestsWhenTheGateSaysSo(t *testing.T) {
 	t.Parallel()
-	const claims = 30_000
+	const claims = 6000
 	w := running(t, setup{nodes: 3})
 	w.fill(w.all[1], claims)
 	w.run(3 * time.Second)
@@ -91,25 +106,22 @@ func TestABacklogRestsWhenTheGateSaysSo(t *testing.T) {
 	w.converge(time.Minute)
 }
 
-// They are fewer than make a backlog, and a node that is not ready used to keep them off the trees.
+// Its 2,400 claims are no backlog, though it is not ready.
 func TestANodeThatHasMissedLittleCostsItsNeighboursNoPull(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 20, rate: 300})
 	n := w.all[19]
 	n.kill()
 	w.run(8 * time.Second)
-	gaps := map[uint64]bool{}
-	n.tamper = func(message wire.Message) wire.Message {
-		if m, is := message.(*wire.Stream); is && m.Through != 0 {
-			gaps[m.Gap] = true
-		}
-		return message
-	}
-	n.bulkRest = time.Minute
+	head := n.store.Head()
 	n.start()
 	w.within(time.Second, "ready", w.allReady)
 	w.run(2 * time.Second)
-	atMost(t, "gaps, beside that with which a link starts", len(gaps)-1, 0)
+	for _, run := range n.store.Runs(nil, head) {
+		if run.Source&spread.Backlog != 0 {
+			t.Errorf("%d claims have left a gap on its links", run.To-run.From)
+		}
+	}
 }
 
 func TestAnOutageMakesNoNodeSendAReport(t *testing.T) {

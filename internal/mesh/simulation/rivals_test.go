@@ -247,13 +247,13 @@ func everyChildLeavesOut(t *testing.T, seed uint64, delay, perBlock time.Duratio
 	return root.blocksReceived - root.blocksInWaves - received
 }
 
-// passesNoBacklogOn has the root find 1,000 claims at a peer that it is level with, as after a short break.
-func (w *world) passesNoBacklogOn(t *testing.T, tamper func(wire.Message) wire.Message) {
+// passesNoBacklogOn has the root find so many claims at a peer that it is level with, as after a short break.
+func (w *world) passesNoBacklogOn(t *testing.T, claims int, tamper func(wire.Message) wire.Message) {
 	w.run(10 * time.Second)
 	root, peer := w.all[0], w.all[1]
-	blocks, streamed := w.keep(peer, 1000), 0
+	blocks, streamed := w.keep(peer, claims), 0
 	for _, n := range w.all[1:] {
-		n.lie(func(message wire.Message) wire.Message { return tamper(hideGaps(message)) })
+		n.lie(tamper)
 	}
 	root.tamper = func(message wire.Message) wire.Message {
 		if stream, is := message.(*wire.Stream); is {
@@ -269,14 +269,14 @@ func (w *world) passesNoBacklogOn(t *testing.T, tamper func(wire.Message) wire.M
 
 func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
 	t.Parallel()
-	running(t, setup{nodes: 3}).passesNoBacklogOn(t, seemBusy)
+	running(t, setup{nodes: 3}).passesNoBacklogOn(t, 1000, func(message wire.Message) wire.Message { return seemBusy(hideGaps(message)) })
 }
 
 func TestABacklogThatAPeerHasJustFinishedIsNotPassedOn(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 3})
 	w.after(9*time.Second, func() { w.all[1].input(w.all[1].machine.Released) })
-	w.passesNoBacklogOn(t, hideGaps)
+	w.passesNoBacklogOn(t, 1000, func(message wire.Message) wire.Message { return message })
 }
 
 func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
@@ -285,7 +285,7 @@ func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
 		w := running(t, setup{nodes: 8})
 		each(w.all[3:], (*node).kill)
 		w.run(wait)
-		w.passesNoBacklogOn(t, hideGaps)
+		w.passesNoBacklogOn(t, 5000, hideGaps)
 	}
 }
 
