@@ -40,28 +40,38 @@ func (w *world) workIn(d time.Duration) (done work) {
 }
 
 // keepIngesting gives random nodes so many claims a second. Nobody waits for those, so no window slows them, and none calls for a handover.
-func (w *world) keepIngesting(rate int) {
+func (w *world) keepIngesting(rate int, until time.Duration) {
+	if w.now >= until {
+		return
+	}
 	n := w.all[w.rand.IntN(w.nodes)]
 	var parents []int32
 	if held := n.store.log; len(held) > 0 {
 		parents = []int32{held[len(held)-1]}
 	}
 	n.ingest(w.newClaim(n, parents))
-	w.after(time.Second/time.Duration(rate), func() { w.keepIngesting(rate) })
+	w.after(time.Second/time.Duration(rate), func() { w.keepIngesting(rate, until) })
 }
 
 // Nothing is lost here. Every job waits so long that watermarks lapse, and reads are refused.
 func TestALabThatIsSlowedDownDoesNoMoreWork(t *testing.T) {
 	t.Parallel()
-	for _, wait := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
-		t.Run(wait.String(), func(t *testing.T) {
+	for name, by := range map[string]struct{ job, link time.Duration }{
+		"jobs":  {job: 300 * time.Millisecond},
+		"links": {link: 250 * time.Millisecond},
+		"both":  {job: 200 * time.Millisecond, link: 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := running(t, setup{nodes: 40})
-			w.keepIngesting(300)
+			w.keepIngesting(300, w.now+time.Minute)
 			usual := w.workIn(30 * time.Second)
-			each(w.all, func(n *node) { n.slowness = wait })
+			delay := w.delay
+			w.delay = func(from, to int) time.Duration { return delay(from, to) + by.link }
+			each(w.all, func(n *node) { n.slowness = by.job })
 			slowed := w.workIn(30 * time.Second)
-			t.Logf("usual %+v, slowed %+v, lapses %d changes %d", usual, slowed, w.all[20].lapses, w.linkChanges())
+			t.Logf("%s usual %+v, slowed %+v, lapses %d changes %d", name, usual, slowed, w.all[20].lapses, w.linkChanges())
+			w.delay = delay
 			each(w.all, func(n *node) { n.slowness = 0 })
 			w.converge(5 * time.Second)
 		})
