@@ -27,6 +27,11 @@ func panicsOf(run string) (log string) {
 	return log
 }
 
+// fuzzedWith gives the log of a fuzzer with fixed addresses, in which only the seed differs.
+func fuzzedWith(seed string) string {
+	return "INFO: Seed: " + seed + "\n==1==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n    #0 0x555555688e11 in peek /w/null.c:2\n==1==ABORTING\n"
+}
+
 // One agent ran a tool twice, and another has a copy of the first report, which an earlier release imported under other names.
 func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 	t.Parallel()
@@ -37,14 +42,14 @@ func TestACopyOfAReportThatIsStoredUnderOtherNamesAddsNothing(t *testing.T) {
 		older  string
 		report func(run string) string
 	}{
-		"address": {lab.ReleasedBinary(t), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"a.c"},"region":{"startLine":9}},"logicalLocations":[{"name":"//ann:plum@db"}]}`)},
-		"host":    {lab.BinaryOf(t, lab.Level3Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"https://q7d2m9x4k1z8w5t3.hooks.example"}}}`)},
-		"panic":   {lab.BinaryOf(t, lab.Level3Release), panicsOf},
+		"seed":  {lab.ReleasedBinary(t), fuzzedWith},
+		"host":  {lab.BinaryOf(t, lab.Level3Release), scansAt(`{"physicalLocation":{"artifactLocation":{"uri":"https://q7d2m9x4k1z8w5t3.hooks.example"}}}`)},
+		"panic": {lab.BinaryOf(t, lab.Level3Release), panicsOf},
 	} {
 		highest := func(program string, by agent, run string) (count int) {
 			must(t, os.WriteFile(file, []byte(c.report(run)), 0o600))
 			l.Binary = program
-			l.MustRun(by.Client, "import", file, "--project", project)
+			l.MustImport(by.Client, file, "--project", project)
 			for _, f := range by.list("/v1/findings", "prefix", project).Findings {
 				count = max(count, f.Count)
 			}

@@ -3,7 +3,6 @@
 package test
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,27 +13,6 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 	"tallowreach.example/echomem/test/lab"
 )
-
-func TestTheLastReleasesImportUndoesNoRetraction(t *testing.T) {
-	t.Parallel()
-	older, newer, log := lab.ReleasedBinary(t), lab.Binary(t), filepath.Join(t.TempDir(), "log")
-	must(t, os.WriteFile(log, []byte("==7==ERROR: AddressSanitizer: heap-buffer-overflow on address 0x60\n#0 0x55aa00001014 in main a.c:3\n"), 0o600))
-	l := lab.Up(t, lab.Plan{Nodes: 1})
-	a, other := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
-	for n, runs := range [][2]string{{"", ""}, {"job", ""}, {"job", "job"}} {
-		project := fmt.Sprintf("history%d.", n)
-		count := func() int { return a.list("/v1/findings", "prefix", project).Findings[0].Count }
-		var imported struct{ Claims []struct{ ID string } }
-		l.Binary = newer
-		must(t, json.Unmarshal(l.MustRun(a.Client, "import", log, "--project", project, "--run="+runs[0], "--json"), &imported))
-		l.MustRun(a.Client, "retract", imported.Claims[0].ID)
-		l.Binary = older
-		l.MustRun(a.Client, "import", log, "--project", project, "--run="+runs[1])
-		same(t, "the count of "+project, count(), 0)
-		l.MustRun(other.Client, "import", log, "--project", project)
-		same(t, "that count with another agent's import", count(), 1)
-	}
-}
 
 func TestAMixedLabThatLostEveryDiskWaitsForItsRestore(t *testing.T) {
 	t.Parallel()
@@ -89,20 +67,21 @@ func TestAKilledNodeThatIsUpgradedAtANewAddressIsCovered(t *testing.T) {
 	})
 }
 
-// A new path stands for a new container's host name. The folder then says no more than that of a copy which has run.
+// A new path stands for a new container's host name. A folder from before the manifest then says no more than that of a copy which has run.
 func TestAKilledNodeThatIsUpgradedInANewPlaceNeedsTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {
-		l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.ReleasedBinary(t)})
+		l := lab.Up(t, lab.Plan{Nodes: 3, Binary: lab.BinaryOf(t, lab.Level2Release)})
 		awaitWhole(l)
 		l.Kill(0)
+		l.Stop(1, 2)
 		l.Silence(0)
 		readdress(t, l, 0, "127.2.0.1:7401")
 		was := l.NodeDir(0)
 		l.Nodes[0].Dir += "-elsewhere"
 		must(t, os.Rename(was, l.NodeDir(0)))
 		l.Binary = lab.Binary(t)
-		l.Start(0)
+		l.Start(l.All()...)
 		wantWarning(t, l, 0, "duplicate", "--moved")
 		l.Await("covering the others", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Connected == 2 }, l.All()...)
 		l.Stop(0)

@@ -15,10 +15,21 @@ func readUsage() usage {
 	u := usage{at: time.Now(), ran: time.Duration(ran.Nano())}
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
-		var ranAlone, waited time.Duration
-		line, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat") // the thread may have ended
-		_, _ = fmt.Sscan(string(line), &ranAlone, &waited)
-		u.waited += waited
+		u.waited += waitOf(thread.Name())
 	}
 	return u
+}
+
+// waitOf returns 0 for a thread that has ended. It makes three system calls, where os.ReadFile would make ten.
+func waitOf(thread string) time.Duration {
+	file, err := unix.Open("/proc/self/task/"+thread+"/schedstat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = unix.Close(file) }()
+	var line [64]byte
+	n, _ := unix.Read(file, line[:])
+	var ran, waited time.Duration
+	_, _ = fmt.Sscan(string(line[:max(n, 0)]), &ran, &waited)
+	return waited
 }

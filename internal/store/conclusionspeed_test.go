@@ -6,7 +6,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
-	"tallowreach.example/echomem/internal/identity"
 )
 
 // Each round follows a new record, so a watch must evaluate every finding again to name what stands.
@@ -14,9 +13,7 @@ func BenchmarkNameConclusions(b *testing.B) {
 	for _, former := range []bool{true, false} {
 		b.Run(fmt.Sprint("former=", former), func(b *testing.B) {
 			w := newWorld(b, 1, 20)
-			if former {
-				w.levelAt = identity.Never
-			}
+			w.former = former
 			s := open(b, Options{FS: disktest.New(), Dir: "data", Signers: w})
 			own := make([][]*made, 20)
 			for i := range 40000 {
@@ -44,4 +41,23 @@ func BenchmarkNameConclusions(b *testing.B) {
 			}
 		})
 	}
+}
+
+// standingAfter returns what a watch leaves standing, and wants each event to be news.
+func (w *world) standingAfter(s *Store, q WatchQuery, lastEventID string) (standing map[claim.FindingID]bool, position string) {
+	watch, err := s.Watch(q, lastEventID)
+	must(w.t, err)
+	defer watch.Close()
+	standing = map[claim.FindingID]bool{}
+	for idle := false; !idle; idle = watch.Idle() {
+		events, err := watch.Step()
+		must(w.t, err)
+		for _, e := range events {
+			w.equal("it had stood", standing[e.Finding.ID], e.Fell)
+			if standing[e.Finding.ID] = true; e.Fell {
+				delete(standing, e.Finding.ID)
+			}
+		}
+	}
+	return standing, watch.Position()
 }

@@ -28,9 +28,6 @@ const (
 // Version6 is the feature level from which a claim can have a report and a key, and a retraction goes by its own time.
 const Version6 = 3
 
-// CountingLevel is the feature level from which a root is judged in its own finding.
-const CountingLevel = 4
-
 // Values of a node's state.
 const (
 	Ready      = "ready"
@@ -61,6 +58,7 @@ type Request struct {
 	DefaultAt  string     `json:"default_at,omitempty"`
 	SameAs     string     `json:"same_as,omitempty"`
 	BuiltAt    string     `json:"built_at,omitempty"`
+	Copy       bool       `json:"copy,omitempty"`
 }
 
 // Claim is a claim as a node shows it. Count is nil where the node gave none.
@@ -88,6 +86,7 @@ type Claim struct {
 	About       []string   `json:"about,omitempty"`
 	SameAs      string     `json:"same_as,omitempty"`
 	BuiltAt     string     `json:"built_at,omitempty"`
+	Copy        bool       `json:"copy,omitempty"`
 	Stands      *bool      `json:"stands,omitempty"`
 	Why         string     `json:"why,omitempty"`
 	Retracted   bool       `json:"retracted,omitempty"`

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -18,18 +17,6 @@ func (s *snapshot) provenBy(held []client.Bookmark) bool {
 	return restored || len(s.Bookmarks) > 0 && len(notAmong(held, s.Bookmarks)) == 0
 }
 
-// proves is provenBy, or else reports whether the node still has open the store that held them all. One that loses a claim is opened again.
-func (r *run) proves(ctx context.Context, s *snapshot, held []client.Bookmark) (bool, error) {
-	if proven := s.provenBy(held); proven || s.AsOf == "" {
-		return proven, nil
-	}
-	_, err := r.node.Slices(ctx, "", s.AsOf)
-	if client.TypeOf(err) == client.ProblemHistoryGone {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 func notAmong(held, wanted []client.Bookmark) []client.Bookmark {
 	return slices.DeleteFunc(slices.Clone(wanted), func(w client.Bookmark) bool {
 		return slices.ContainsFunc(held, func(b client.Bookmark) bool { return b.Series == w.Series && b.At >= w.At })
@@ -39,11 +26,11 @@ func notAmong(held, wanted []client.Bookmark) []client.Bookmark {
 // seriesOf returns that of the bookmark which a node gets when all of a snapshot has been restored to it.
 func seriesOf(file string) string { return file[strings.LastIndexByte(file, '-')+1:][:16] }
 
-// leaveBookmark does that, with those that it Includes, if the node and the token allow.
+// leaveBookmark does that, with those that it Includes, if the token allows.
 // Otherwise the next run needs to come before the next drop.
 func leaveBookmark(ctx context.Context, node *client.Client, began client.Challenge, s *snapshot) error {
 	_, err := node.RestoredSnapshot(ctx, began, s.series, s.Includes)
-	if client.StatusCode(err) == http.StatusNotFound || client.TypeOf(err) == client.ProblemNotOperator {
+	if client.TypeOf(err) == client.ProblemNotOperator {
 		return nil
 	}
 	return err
@@ -53,13 +40,8 @@ func leaveBookmark(ctx context.Context, node *client.Client, began client.Challe
 func (r *run) bookmark(ctx context.Context, s *snapshot, held []client.Bookmark) error {
 	placed, err := r.node.PlaceBookmark(ctx, r.asOf)
 	unproven := notAmong(held, s.Bookmarks)
-	s.Bookmarks, s.AsOf, s.series = nil, "", ""
+	s.Bookmarks, s.series = nil, ""
 	switch {
-	case client.StatusCode(err) == http.StatusNotFound:
-		r.outdated = true
-		if s.Root.Lacking == 0 {
-			s.AsOf = r.asOf
-		}
 	case err != nil:
 		return err
 	case s.Root.Lacking == 0, r.proven && r.behind:
