@@ -30,11 +30,9 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [451](../bugs/451-two-names-for-one-project.md) | Two true scans with the same bytes count 1, so a real second finding is dismissed unless its agent gives `--run`. | [451](../../test/open/451-two-scans-with-the-same-bytes-count-once.py) |
 | Wrong answer | [166](../bugs/166-a-late-old-claim-goes-and-returns.md), [1012](../bugs/1012-feeds-repeated-claims.md) | An expired claim comes back, so a count rises with nothing published and a feed repeats an id: after a split, an old disk, a cut of over four markings, or beside 0.3.0 (old promise F1). | [166](../../test/open/166-a-cut-off-nodes-relay-brings-a-claim-back.py) |
 | Wrong answer | [158](../bugs/158-cut-off-node-takes-a-claim-on-an-expired-parent.md) | A node that was cut off before the first policy was signed gives 202 for a claim whose parent has expired, and it waits for good. | [158](../../test/open/158-a-cut-off-node-takes-a-claim-on-an-expired-parent.py) |
-| Wrong answer | [K15](../bugs/K15-a-wrong-clock-that-nobody-outvotes.md) | A lone node whose clock is an hour slow dates a claim, and a void of the true span misses it. | [K15](../../test/open/K15-a-void-misses-what-a-lone-slow-clock-dated.py) |
 | Wrong answer | [3524b](../bugs/3524-a-holder-that-slept-says-pending-for-good.md) | A holder that slept still says `pending` of an expired claim, if that claim's own node was wiped or retired. | [3524b](../../test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py) |
 | Wrong answer | [4157b](../bugs/4157-a-node-that-was-cut-off-for-a-restore-pages-its-history.md) | A node that was away for a restore of lost claims tells them as a heal does, and so pages resolved bugs. | [4157b](../../test/open/long/4157b-a-node-that-missed-a-restore-of-lost-claims-pages-them.py) |
 | Wrong answer | [4734](../bugs/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md) | A Go regression stays closed if its frames have the line numbers that they had before the fix. | [4734](../../test/open/4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.py) |
-| Wrong answer | [1320](../bugs/1320-a-void-took-honest-claims-of-the-same-date.md) | A void of a span withdraws an honest claim from after it, which has the date of one that was backdated within it. | [1320](../../test/open/1320-a-further-void-takes-a-later-claim-of-its-date.py) |
 | Wrong answer | [5964](../bugs/5964-a-kill-undoes-a-drop-that-readers-have-seen.md) | A node that is killed just after a drop answers with the dropped claims again | [5964](../../test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py) |
 | Wrong answer | [5991](../bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) | A total takes a claim that its key withdrew, and the unchanged file that it stopped then counts. | [5991](../../test/open/5991-a-total-takes-the-claim-that-stops-an-import.py) |
 | Wrong answer | [5560b](../bugs/5560-an-import-on-a-refilling-node-resolves-again.md) | An import on a refilling node is still dated anew if the command or node is older, or the file is dated ahead. | [5560b](../../test/open/5560b-a-file-that-is-dated-ahead-does-not-wait-for-a-refill.py) |

@@ -86,18 +86,19 @@ class Signer:
         self.curator: bool = fields.get(30, False)
 
 
-def id_of(request: Json, signer: Signer, after: int = 0, heard: int = 0) -> str:
-    """Returns the id that a request must get. Only `after` and `after_resolve` are the node's choice."""
+def id_of(request: Json, signer: Signer, after: int = 0, seen: bytes = b"") -> str:
+    """Returns the id that a request must get. Only `after` and a resolve's `seen` are the node's choice."""
     q, parents = request, sorted(set(request.get("parents", [])))
     at = micros(q.get("at") or q["default_at"])
     newest = [b"", digest(q.get("key", "")), q.get("method", ""), q.get("same_as", "")]
     built = micros(q.get("built_at"))
-    if heard:
-        version = 7
+    fixed = at if q["kind"] == "resolve" and "default_at" not in q else 0
+    if q["kind"] == "resolve":
+        version = 8
     elif any(newest) or built or q["kind"] == "retract":
         version = 6
     else:
-        version = 5 if q["kind"] == "resolve" else 4 if after else 2 if q.get("run") else 1
+        version = 4 if after else 2 if q.get("run") else 1
     items = [
         *(version, KINDS.index(q["kind"]), signer.lab, signer.id, at),
         bytes.fromhex("".join(parents).replace("-", "")),
@@ -105,9 +106,9 @@ def id_of(request: Json, signer: Signer, after: int = 0, heard: int = 0) -> str:
         [[piece["uri"], b""] for piece in q.get("evidence", [])],
         round(q["confidence"] * 10000) if "confidence" in q else None,
         sum(DROPS[part] for part in q.get("drop", [])),
-        *(0, q.get("run", ""), b"", after, *newest, built, b"", heard),
+        *(0, q.get("run", ""), b"", after, *newest, built, b"", 0, 0, fixed, seen),
     ]
-    payload = encode(items[: {1: 13, 2: 14, 4: 16, 5: 16, 6: 21, 7: 23}[version]])
+    payload = encode(items[: {1: 13, 2: 14, 4: 16, 6: 21, 8: 26}[version]])
     latest = max([after + 1 if after else at] + [clock(p) + 1 for p in parents])
     return f"{latest:016x}-{hashlib.sha256(payload).hexdigest()}"
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func (w *world) keepIngesting(rate int, until time.Duration) {
 func TestALabThatIsSlowedDownDoesNoMoreWork(t *testing.T) {
 	t.Parallel()
 	for name, by := range map[string]struct{ job, link time.Duration }{
-		"jobs":  {job: 300 * time.Millisecond},
+		"jobs":  {job: 250 * time.Millisecond},
 		"links": {link: 250 * time.Millisecond},
 		"both":  {job: 200 * time.Millisecond, link: 200 * time.Millisecond},
 	} {
@@ -70,7 +71,12 @@ func TestALabThatIsSlowedDownDoesNoMoreWork(t *testing.T) {
 			w.delay = func(from, to int) time.Duration { return delay(from, to) + by.link }
 			each(w.all, func(n *node) { n.slowness = by.job })
 			slowed := w.workIn(30 * time.Second)
-			t.Logf("%s usual %+v, slowed %+v, lapses %d changes %d", name, usual, slowed, w.all[20].lapses, w.linkChanges())
+			if !slices.ContainsFunc(w.all, func(n *node) bool { return n.lapses > 0 }) {
+				t.Error("the lab has not been slowed enough to refuse a read")
+			}
+			atMost(t, "comparisons", slowed.comparisons, usual.comparisons)
+			atMost(t, "dials for them", slowed.dials, usual.dials)
+			atMost(t, "claims fetched, of the 9,000 that each node stores", slowed.fetched/w.nodes, 90)
 			w.delay = delay
 			each(w.all, func(n *node) { n.slowness = 0 })
 			w.converge(5 * time.Second)
