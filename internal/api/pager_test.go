@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -21,6 +20,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/release"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/tools/notify"
 )
@@ -211,13 +211,8 @@ var (
 	joinedOpen = client.Threshold{MinCount: 2, Open: true, Joined: true}
 )
 
-// losePlace refills the node on a new disk, after a drop.
-func (n *pagedNode) losePlace() {
-	n.expire()
-	var held bytes.Buffer
-	equal(n.t, "the export", n.agents[0].Export(n.t.Context(), &held), nil)
-	n.restart(func() { n.disk = disktest.New() })
-	must(n.agents[0].ImportPiece(n.t.Context(), held.Bytes()))
+func (n *pagedNode) raiseLevel() {
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(release.Level))))
 }
 
 // cover has the node in touch with a part of the lab.
@@ -249,15 +244,6 @@ func (n *pagedNode) moved(meanwhile func()) {
 		state := regexp.MustCompile(`"event_id":"[^"]*"`).ReplaceAll(must(os.ReadFile(n.state)), []byte(`"event_id":""`))
 		equal(n.t, "the write", os.WriteFile(n.state, state, 0o600), nil)
 	})
-}
-
-func (n *pagedNode) seeInBuild(subject string, age time.Duration, agents ...int) (last client.Claim) {
-	r := observe(subject, "exploitable")
-	r.BuiltAt = time.Now().Add(-age)
-	for _, agent := range agents {
-		last = n.say(agent, r)
-	}
-	return last
 }
 
 func (n *pagedNode) resolveByFix(id string, age time.Duration) {

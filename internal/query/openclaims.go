@@ -5,6 +5,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // MostSightings is how many open claims a pager remembers a finding by.
@@ -21,19 +22,20 @@ type OpenClaims struct {
 
 // OpenClaimsOf returns those of a finding that is described or, if joined, of its group.
 func (v *View) OpenClaimsOf(f *Finding, s *Stage, joined bool, earlier []claim.ID) (found OpenClaims, err error) {
-	var known, latest []uint64
-	for i := range earlier {
-		seq, held, err := v.SeqOf(&earlier[i])
-		if err != nil {
-			return found, err
-		} else if held {
-			known = append(known, seq)
-		}
+	parts, err := v.partsAt(f, s, joined)
+	if err != nil {
+		return found, err
 	}
-	err = v.withEvaluationOf(f, s, joined, func(d *StepCache, r *Evaluation) error {
+	known, err := v.statementsAmong(earlier, parts)
+	if err != nil {
+		return found, err
+	}
+	var latest []uint64
+	err = v.withEvaluationOf(parts, s.End, func(d *StepCache, r *Evaluation) error {
 		for _, seq := range known {
-			switch i := d.below(seq); {
-			case i >= r.Len() || d.Claims[i].Seq != seq:
+			switch _, r, i, err := d.evaluationWith(v, r, parts, seq, s.End, v.SignerTable); {
+			case err != nil:
+				return err
 			case r.IsOpen(i):
 				found.Open++
 			case r.Status(i) == counting.Stands:
@@ -54,17 +56,43 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, joined bool, earlier []claim.I
 	return found, err
 }
 
-// withEvaluationOf is WithEvaluation for a finding as it stands or, if joined, for its group.
-func (v *View) withEvaluationOf(f *Finding, s *Stage, joined bool, fn func(*StepCache, *Evaluation) error) error {
+// partsAt returns a finding's stage or, if joined, those of its group in order of number.
+func (v *View) partsAt(f *Finding, s *Stage, joined bool) ([]*Stage, error) {
 	if !joined || f.Group == nil {
-		return v.WithEvaluation(s, v.SignerTable, fn)
+		return []*Stage{s}, nil
 	}
 	group, err := v.Joining().jointOf(f, s.Number)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return v.withJointStepCache(slices.SortedFunc(slices.Values(group.parts), byNumber), func(d *StepCache) error {
-		r, err := d.evaluate(v, &Stage{End: s.End}, d.below(s.End), v.SignerTable, true)
+	return group.stages(), nil
+}
+
+// statementsAmong returns the seqs of those claims that are held, and are observations or derivations in some findings.
+func (v *View) statementsAmong(ids []claim.ID, parts []*Stage) (seqs []uint64, err error) {
+	for i := range ids {
+		seq, held, err := v.SeqOf(&ids[i])
+		var r tally.Row
+		if held && err == nil {
+			r, err = v.Index.Row(seq)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if r.States() && slices.ContainsFunc(parts, func(s *Stage) bool { return s.Number == r.Finding && seq < s.End }) {
+			seqs = append(seqs, seq)
+		}
+	}
+	return seqs, nil
+}
+
+// withEvaluationOf is WithEvaluation for one finding, or for several as one.
+func (v *View) withEvaluationOf(parts []*Stage, end uint64, fn func(*StepCache, *Evaluation) error) error {
+	if len(parts) == 1 {
+		return v.WithEvaluation(parts[0], v.SignerTable, fn)
+	}
+	return v.withJointStepCache(parts, end, v.SignerTable, func(d *StepCache) error {
+		r, err := d.evaluate(v, &Stage{End: end}, d.below(end), v.SignerTable, true)
 		if err != nil {
 			return err
 		}

@@ -60,13 +60,15 @@ type selection struct {
 type known struct {
 	Subject string `json:"subject"`
 	Verdict string `json:"verdict,omitempty"`
-	// Count and ResolvedAt are those that the selection goes by.
+	// Count, Resolves and ResolvedAt are those that the selection goes by.
 	Count      int       `json:"count"`
+	Resolves   int       `json:"resolves,omitzero"`
 	ResolvedAt time.Time `json:"resolved_at,omitzero"`
 	// Group has its members, if it is joined with any, and the pager goes by groups.
 	Group []string `json:"group,omitempty"`
-	// Sightings has some claims that kept it open.
+	// Sightings has some claims that kept it open, and Steps is its version's when those were asked for.
 	Sightings []string `json:"sightings,omitempty"`
+	Steps     int      `json:"steps,omitzero"`
 }
 
 // An entry is a later line of the file. One that begins no report says that none is under way.
@@ -99,17 +101,23 @@ func (s selection) groupOf(f client.Finding) []string {
 	return []string{f.ID}
 }
 
-func (s selection) knownOf(f client.Finding, sightings []string) known {
-	is := known{Subject: f.Subject, Verdict: f.Verdict, Sightings: sightings}
+func (s selection) knownOf(e client.WatchEvent, sightings []string) known {
+	f := e.Finding
+	is := known{Subject: f.Subject, Verdict: f.Verdict, Sightings: sightings, Steps: e.Version.Steps}
 	if s.Joined {
 		is.Group, f = f.Members(), f.Joined()
 	}
-	is.Count, is.ResolvedAt = client.Threshold{Open: s.Open}.CountOf(f), f.ResolvedAt
+	is.Count, is.Resolves, is.ResolvedAt = client.Threshold{Open: s.Open}.CountOf(f), f.Resolves, f.ResolvedAt
 	return is
 }
 
+func (k known) sameResolves(other known) bool {
+	return k.Resolves == other.Resolves && k.ResolvedAt.Equal(other.ResolvedAt)
+}
+
 func (k known) equal(other known) bool {
-	return k.Count == other.Count && k.ResolvedAt.Equal(other.ResolvedAt) && slices.Equal(k.Group, other.Group) && slices.Equal(k.Sightings, other.Sightings)
+	return k.Count == other.Count && k.sameResolves(other) && k.Steps == other.Steps &&
+		slices.Equal(k.Group, other.Group) && slices.Equal(k.Sightings, other.Sightings)
 }
 
 func (m *memory) apply(e entry) {
@@ -144,7 +152,7 @@ func (m *memory) rememberEvent(e client.WatchEvent, sightings []string) {
 	if e.Fell {
 		m.forget(e.ID)
 	} else {
-		m.remember(e.ID, m.Selection.knownOf(e.Finding, sightings))
+		m.remember(e.ID, m.Selection.knownOf(e, sightings))
 	}
 }
 
