@@ -148,7 +148,7 @@ func (n *node) startAssuming(ready bool) {
 }
 
 // beginBulk stands for pause.Begin.
-func (n *node) beginBulk(bool) (end func() time.Duration) {
+func (n *node) beginBulk(time.Duration) (end func() time.Duration) {
 	return func() time.Duration { return n.bulkRest }
 }
 
