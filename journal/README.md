@@ -23,8 +23,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ## Design
 
+- [A seal's size is recorded, and btrfs names its mounting (bugs 7114, 7110, 3454, 7111)](design/a-seal-has-a-size.md)
 - [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
+- [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Following every claim](design/following-every-claim.md)
+- [The operator says what the sites are, and when a lab begins](design/the-operator-says-the-sites.md)
 
 ### Claims and records
 
@@ -214,6 +217,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Checking conclusions, resolves and expiry by cuts](design/checking-conclusions.md)
 - [Checking what an answer says of itself](design/checking-coverage.md)
 - [Checking the promises from outside](design/checking.md)
+- [CI in three lanes](design/ci-in-three-lanes.md)
 - [Corners that had no test](design/corners-that-had-no-test.md)
 - [Rules that the second tree hid](design/rules-behind-two-trees.md)
 - [Slewing a clock, and making a machine slow, in tests](design/slews-and-slow-machines.md)
@@ -1359,10 +1363,12 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
 - [7105. A stalled log froze a node, and a closed one killed it](bugs/7105-a-stalled-log-froze-a-node.md)
 - [7106. A refilling node fired the critical alert for a split](bugs/7106-a-refill-fired-the-alert-for-a-split.md)
+- [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
 
 ### Reviews and whole-lab checks
 
 - [Expiry reopened and lost joined bugs](bugs/1780-expiry-reopened-and-lost-joined-bugs.md)
+- [8550 to 8554. What a test of backups, proofs and the floor found](bugs/8550-what-a-test-of-backups-and-proofs-found.md)
 
 ### Tests
 

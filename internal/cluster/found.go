@@ -10,7 +10,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/node"
 )
 
 // foundedSuffix, after the name of the authority's key, names the mark that its lab has been founded. A machine that is
@@ -21,7 +21,7 @@ const foundedSuffix = ".founded"
 var ErrFounded = errors.New("this lab has been founded before. If its disks are lost, restore a backup. To begin again without its claims, add --again")
 
 // Begin lets empty disks begin the lab, through one node, and leaves a mark beside the authority's key.
-func Begin(ctx context.Context, authorityFile string, node *client.Client, again bool) (client.Founded, error) {
+func Begin(ctx context.Context, authorityFile string, through *client.Client, again bool) (client.Founded, error) {
 	authority, err := identity.ReadAuthority(authorityFile)
 	if err != nil {
 		return client.Founded{}, err
@@ -32,7 +32,7 @@ func Begin(ctx context.Context, authorityFile string, node *client.Client, again
 	if marked && !again {
 		return client.Founded{}, ErrFounded
 	}
-	done, err := node.Found(ctx, again, authority.SignFounding)
+	done, err := through.Found(ctx, again, authority.SignFounding)
 	switch {
 	case client.TypeOf(err) == client.ProblemFounded:
 		return done, ErrFounded
@@ -45,22 +45,25 @@ func Begin(ctx context.Context, authorityFile string, node *client.Client, again
 	return done, nil
 }
 
-// AwaitFound has the founders wait for Begin, however soon they are started.
-func (c *Cluster) AwaitFound() error {
+// OnLoopback reports whether every node is at a loopback address, so that the lab cannot leave this machine.
+func (c *Cluster) OnLoopback() bool { return len(c.where(isLoopback)) == len(c.Nodes) }
+
+// BeginInPlace stands for Begin at the first start of each founder, if that is in the folder where it was made.
+func (c *Cluster) BeginInPlace() error {
+	files := map[string][]byte{}
 	for _, n := range c.Nodes {
-		if err := writeFile(filepath.Join(c.NodeDir(n), mesh.AwaitFoundFile), nil); err != nil {
-			return err
-		}
+		files[n.Name] = nil
 	}
-	return nil
+	first := c.Nodes[0]
+	return writeFiles(filepath.Dir(node.UnstartedFile(c.NodeDir(first), first.Name)), files)
 }
 
 // awaitRestoreFile, in a lab's folder, says that it stands for a lost one.
 const awaitRestoreFile = "await-restore"
 
-// AwaitRestore is AwaitFound for a lab that is made again, which FoundOnce must leave alone.
+// AwaitRestore marks a lab that is made again, which FoundOnce must leave alone.
 func (c *Cluster) AwaitRestore() error {
-	return errors.Join(writeFile(filepath.Join(c.Dir, awaitRestoreFile), nil), c.AwaitFound())
+	return writeFile(filepath.Join(c.Dir, awaitRestoreFile), nil)
 }
 
 // FoundOnce founds a new lab through a node that has been started, unless it has been founded, or its key is not in its folder.
