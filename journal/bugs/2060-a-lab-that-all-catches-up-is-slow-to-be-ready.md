@@ -33,3 +33,5 @@ So the search causes most of the dials, but slowing it was not seen to make a la
 
 The loop is now shown, with a second through the search. [Telling live claims apart](../design/telling-live-claims-from-a-backlog.md) took the case's comparisons from 31 a node to 19, on average over 12 seeds, against its limit of 15.
 The lab was ready hardly sooner, and the change was not kept.
+
+**Later.** [Late claims no longer count as a backlog](../design/live-work-comes-first.md). The case holds, and is now `TestNodesThatAllCatchUpAtOnceMakeFewComparisons`. The run on 1,000 machines has not been repeated.

@@ -1,5 +1,7 @@
 # Telling live claims from a backlog (not kept)
 
+> Superseded by [Live work comes first, and late is not missing](live-work-comes-first.md).
+
 ## The problem
 
 In a heal, or at a node that is not ready, a pull that finds over 64 claims is a backlog. In a busy lab that many are always on their way along the trees. So there were two loops ([3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md), [2060](../bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)):

@@ -1,5 +1,7 @@
 # What keeps a heal going (nothing kept)
 
+> Superseded by [Live work comes first, and late is not missing](live-work-comes-first.md).
+
 ## The problem
 
 After many restarts on busy cores, [the heal feeds itself](../bugs/3102-the-heal-after-a-restart-feeds-itself.md). [Two earlier attempts](telling-live-claims-from-a-backlog.md) took gaps and searches for the cause.
