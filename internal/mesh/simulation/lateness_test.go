@@ -117,6 +117,7 @@ func TestABacklogRestsWhenTheGateSaysSo(t *testing.T) {
 	n.start()
 	w.within(time.Second, "pulling", n.has(1))
 	held := len(n.store.log)
+	atMost(t, "claims stored before the first rest", held, claims/2)
 	w.run(800 * time.Millisecond)
 	atMost(t, "claims stored during the rest", len(n.store.log)-held, 0)
 	w.converge(time.Minute)
