@@ -202,6 +202,24 @@ func TestASlowPeerIsLeftForAQuickerOne(t *testing.T) {
 	w.within(10*time.Second, "filled", n.has(claims))
 }
 
+// The claims are too few to be a backlog by their number. The first peer would take a minute.
+func TestASlowPullOfFewLargeClaimsIsLeftToo(t *testing.T) {
+	t.Parallel()
+	const claims = 3000
+	w := running(t, setup{nodes: 3})
+	n, slow, quick := w.all[2], w.all[0], w.all[1]
+	w.split(w.isolate([]*node{n}))
+	w.run(8 * time.Second)
+	w.padding = 4000
+	w.fill(quick, claims)
+	w.run(8 * time.Second)
+	slow.perBlock = 80 * time.Millisecond
+	w.split(func(from, to int) bool { return from+to == n.rank+quick.rank })
+	w.within(30*time.Second, "pulling", n.has(1))
+	w.heal()
+	w.within(20*time.Second, "filled", n.has(claims))
+}
+
 func TestPeersThatAreAllSlowAreSeldomChanged(t *testing.T) {
 	t.Parallel()
 	const claims = 30_000

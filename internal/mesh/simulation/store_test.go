@@ -209,7 +209,7 @@ func (s *memStore) Held(ids []claim.ID) ([]store.Status, error) {
 }
 
 func (s *memStore) AnyBlocks(ids []claim.ID, maxBytes int) (blocks []claim.Block, consumed int, err error) {
-	ids = ids[:min(len(ids), maxBytes/usualBlockBytes)]
+	ids = ids[:min(len(ids), maxBytes/(usualBlockBytes+s.node.w.padding))]
 	for _, id := range ids {
 		if c, known := s.node.w.byID[id]; known && (s.holds(c) || s.waits(c)) {
 			blocks = append(blocks, s.claim(c).block)
@@ -265,7 +265,7 @@ func (s *memStore) Locate(prefixes []wire.Prefix, _ int) (positions []uint64, er
 }
 
 func (s *memStore) ReadFrames(positions []uint64, maxBytes int) (frames []pack.Frame, n int, err error) {
-	positions = positions[:min(len(positions), maxBytes/usualBlockBytes)]
+	positions = positions[:min(len(positions), maxBytes/(usualBlockBytes+s.node.w.padding))]
 	frames, blocks := make([]pack.Frame, 0, len(positions)), make([]claim.Block, len(positions))
 	for i, at := range positions {
 		c := s.log[at]
