@@ -38,7 +38,7 @@ A marking is still lifted when the node is behind the lab's cut, overdue or outr
 
 ## Results
 
-`bench/yardstick`, on 32 virtual cores, with three labs side by side. 0.5.0 and b036fed9 ran in turn, three times each. Two small rules changed after that.
+`bench/yardstick`, on 32 virtual cores, with three labs side by side. 0.5.0 and b036fed9 ran in turn, three times each. Three small rules changed after that.
 **The host was noisy:** up to 12% of the time was stolen, so one rate kept the cores 45 to 94% busy. We cut the wait for agreement to 6 s, and for settling to 20 s.
 
 | Scenario | Build | Busy before, % | Reads refused | Worst p99, s | Claims pulled by each untouched node |
@@ -65,7 +65,7 @@ We did not run A alone. The prototype's A refused 65 and 4,516 reads in `forty`,
 ## What is left
 
 - `forty` misses its limits, and a lab that is over 90% busy still collapses. Flow control does not see all lateness: in `cut`, publishes were admitted while delays reached 20 s.
-- With jobs that wait a second or more, simulated links queue without bound, nodes change uplinks, and each new link costs a pull. Publishes that time out also start handovers, which are pulls.
+- With jobs that wait over 200 ms, [the rule can still fail](../bugs/8350-slow-jobs-still-make-more-pulls.md). Publishes that time out also start handovers, which are pulls.
 - 1,000 empty nodes on ten cores are not ready in 30 s. They now make 8,500 dials, where the prototype counted 130,000. But the last process began to serve only after 21 s, and 995 timed out as they asked for the host's signature tables.
 - We did not time a heal on real nodes.
 

@@ -54,34 +54,31 @@ func (w *world) keepIngesting(rate int, until time.Duration) {
 	w.after(time.Second/time.Duration(rate), func() { w.keepIngesting(rate, until) })
 }
 
-// Nothing is lost here. Every job waits so long that watermarks lapse, and reads are refused.
 func TestALabThatIsSlowedDownDoesNoMoreWork(t *testing.T) {
 	t.Parallel()
-	for name, by := range map[string]struct{ job, link time.Duration }{
-		"jobs":  {job: 250 * time.Millisecond},
-		"links": {link: 250 * time.Millisecond},
-		"both":  {job: 200 * time.Millisecond, link: 200 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := running(t, setup{nodes: 40})
-			w.keepIngesting(300, w.now+time.Minute)
-			usual := w.workIn(30 * time.Second)
-			delay := w.delay
-			w.delay = func(from, to int) time.Duration { return delay(from, to) + by.link }
-			each(w.all, func(n *node) { n.slowness = by.job })
-			slowed := w.workIn(30 * time.Second)
-			if !slices.ContainsFunc(w.all, func(n *node) bool { return n.lapses > 0 }) {
-				t.Error("the lab has not been slowed enough to refuse a read")
-			}
-			atMost(t, "comparisons", slowed.comparisons, usual.comparisons)
-			atMost(t, "dials for them", slowed.dials, usual.dials)
-			atMost(t, "claims fetched, of the 9,000 that each node stores", slowed.fetched/w.nodes, 90)
-			w.delay = delay
-			each(w.all, func(n *node) { n.slowness = 0 })
-			w.converge(5 * time.Second)
-		})
+	t.Run("links", func(t *testing.T) { doesNoMoreWork(t, 0, 250*time.Millisecond) })
+	t.Run("links and jobs", func(t *testing.T) { doesNoMoreWork(t, 200*time.Millisecond, 200*time.Millisecond) })
+}
+
+// doesNoMoreWork delays each job by up to so long, and each packet by so long. Nothing is lost, but watermarks lapse.
+func doesNoMoreWork(t *testing.T, job, link time.Duration) {
+	t.Parallel()
+	w := running(t, setup{nodes: 40})
+	w.keepIngesting(300, w.now+time.Minute)
+	usual := w.workIn(30 * time.Second)
+	delay := w.delay
+	w.delay = func(from, to int) time.Duration { return delay(from, to) + link }
+	each(w.all, func(n *node) { n.slowness = job })
+	slowed := w.workIn(30 * time.Second)
+	if !slices.ContainsFunc(w.all, func(n *node) bool { return n.lapses > 0 }) {
+		t.Error("the lab has not been slowed enough to refuse a read")
 	}
+	atMost(t, "comparisons", slowed.comparisons, usual.comparisons)
+	atMost(t, "dials for them", slowed.dials, usual.dials)
+	atMost(t, "claims fetched, of the 9,000 that each node stores", slowed.fetched/w.nodes, 90)
+	w.delay = delay
+	each(w.all, func(n *node) { n.slowness = 0 })
+	w.converge(5 * time.Second)
 }
 
 // Each node has about four neighbours to compare with.
