@@ -63,6 +63,7 @@ One node with ten million runs, each with a URI, on a busy machine, once. Its me
 | `explain`, with exact `own_evidence` | 0.09 |
 | The first read after one of the five agents retracts, or gets a void | 36 |
 | A resolve | 367 |
+| The first read after a kill | 177 |
 
 So memory is bounded, and time is not yet. `BenchmarkFold` gives 5.9 µs a run for a cold fold of 300,000: a third is looking up names, and a fifth the evaluation. No step stands out.
 
