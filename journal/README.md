@@ -53,9 +53,11 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Counting standing claims without a walk at ingest](design/counting-what-stands.md)
 - [Dating a sighting by what its node had heard](design/dating-by-what-was-heard.md)
 - [Dating runs and builds](design/dating-runs-and-builds.md)
+- [Folding a large finding](design/folding-a-large-finding.md)
 - [Joining findings that are one bug](design/joining.md)
 - [Judging a root in its own finding](design/judging-a-root-at-home.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
+- [Sharing a chain between findings](design/sharing-a-chain.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
 - [Two histories: a second look](design/two-histories.md)
 - [A finding with more evidence than memory](design/vast-evidence.md)
