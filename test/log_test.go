@@ -18,14 +18,8 @@ import (
 func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
 	for name, fail := range map[string]func(reader, writer *os.File) error{
-		"closed": func(reader, _ *os.File) error { return reader.Close() },
-		"stalled": func(_, writer *os.File) error {
-			room, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
-			if err == nil {
-				_, err = writer.Write(make([]byte, room))
-			}
-			return err
-		},
+		"closed":  func(reader, _ *os.File) error { return reader.Close() },
+		"stalled": fillPipe,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,4 +41,28 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 			must(t, serve.Wait())
 		})
 	}
+}
+
+// Its supervisor starts it again only once it has ended.
+func TestANodeThatFailsEndsThoughItsLogIsStalled(t *testing.T) {
+	t.Parallel()
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	defer func() { _, _ = reader.Close(), writer.Close() }()
+	must(t, fillPipe(reader, writer))
+	binary := lab.Binary(t)
+	ctx, cancel := context.WithTimeout(t.Context(), lab.Patience)
+	defer cancel()
+	serve := exec.CommandContext(ctx, binary, "serve", "--dir", t.TempDir())
+	serve.Stderr = writer
+	_ = serve.Run() // it has no bundle
+	same(t, "the exit code", serve.ProcessState.ExitCode(), 1)
+}
+
+func fillPipe(_, writer *os.File) error {
+	room, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	if err == nil {
+		_, err = writer.Write(make([]byte, room))
+	}
+	return err
 }

@@ -124,3 +124,18 @@ func TestBtrfsKeepsItsMountingUntilItIsUnmounted(t *testing.T) {
 		same(t, "a new mounting has the same name", again == first, false)
 	})
 }
+
+// Nobody runs `zones require`.
+func TestASiteThatIsAloneGivesNo201OnceEveryNodeHasAZone(t *testing.T) {
+	t.Parallel()
+	l := lab.New(t, lab.Plan{Nodes: 4, Init: []string{"--one-site"}})
+	for node, zone := range []string{"east", "east", "west", "west"} {
+		l.Set(node, fmt.Sprintf("zone = %q", zone))
+	}
+	l.Start(l.All()...)
+	awaitWhole(l)
+	a := agentOf(t, l, 0, 0)
+	a.publish(observation("with both sites"))
+	l.Kill(2, 3)
+	same(t, "a publish that reaches no other site", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
+}

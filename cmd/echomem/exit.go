@@ -2,11 +2,13 @@ package main
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"strings"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/logqueue"
 	"tallowreach.example/echomem/internal/pasted"
 	"tallowreach.example/echomem/internal/terminal"
 )
@@ -26,14 +28,17 @@ type codedError struct {
 }
 
 // reportError prints why a command failed, and returns its exit code.
-func reportError(err error) int {
+func reportError(w io.Writer, err error) int {
 	prefix := "echomem: "
 	for line := range strings.Lines(err.Error()) {
-		terminal.Printf(os.Stderr, "%s%s", prefix, strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
+		terminal.Printf(w, "%s%s", prefix, strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\t", "  "))
 		prefix = "  "
 	}
 	if hint := hintFor(err); hint != "" {
-		terminal.Printf(os.Stderr, "  %s", hint)
+		terminal.Printf(w, "  %s", hint)
+	}
+	if log, queued := w.(*logqueue.Queue); queued {
+		log.Flush()
 	}
 	return exitCode(err)
 }

@@ -30,7 +30,7 @@ func run() int {
 	root, out := newRootCommand(), &checkedOutput{out: os.Stdout}
 	root.SetOut(out)
 	if err := cmp.Or(root.ExecuteContext(ctx), out.failure()); err != nil {
-		return reportError(err)
+		return reportError(root.ErrOrStderr(), err)
 	}
 	return 0
 }

@@ -37,6 +37,7 @@ func newServeCommand() *cobra.Command {
 			signal.Ignore(syscall.SIGPIPE) // which a write to a closed log would bring
 			log := logqueue.New(cmd.ErrOrStderr())
 			defer log.Flush()
+			cmd.Root().SetErr(log) // for its last error, or a node that has failed would not end
 			options.Log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level}))
 			options.Version, options.ScaleCores = version(), true
 			hangUps := make(chan os.Signal, 1)

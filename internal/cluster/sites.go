@@ -78,11 +78,13 @@ func (s Sites) settle(authority *identity.Authority, view *identity.View, nodes 
 		return nil, errors.New("the lab requires zones, so leave out --one-site")
 	case s == OneSite && len(zones) > 1:
 		return nil, fmt.Errorf("the nodes are in the zones %s, so leave out --one-site", strings.Join(zones, ", "))
-	case view.ZonesRequired() || view.OneSite():
-		return nil, nil
-	case s == OneSite:
+	case s == OneSite && !view.OneSite():
 		record, err := authority.DeclareOneSite()
 		return [][]byte{record}, err
+	case s == OneSite, view.ZonesRequired():
+		return nil, nil
+	case view.OneSite() && len(zones) == 0: // a zone, as in `enrol node --zone west`, puts that word in doubt
+		return nil, nil
 	case nodes.hosts() > 1 && len(unplaced) > 0:
 		return nil, fmt.Errorf("a lab on %d hosts must say which of them can be lost together, and these nodes have no zone: %s.\n"+
 			"If they are in several sites, %s. A 201 then waits for a copy in another site.\n"+
@@ -145,7 +147,7 @@ func (a *Admin) enrolSites(view *identity.View, bundles []bundle, sites Sites) (
 		}
 	}
 	if zones, _ := nodes.zones(); len(zones) > 1 && !view.ZonesRequired() {
-		warning = "the lab does not require zones yet, so both copies of a 201 may be in one site; run `echomem zones require` once the new nodes run"
+		warning = "once the new nodes run, a 201 waits for a copy in another zone; run `echomem zones require` then, so that no change to a node's settings can end that"
 	}
 	records, err = sites.settle(a.authority, view, nodes, "give a new node --zone, and set zone in a running one's settings.toml and restart it")
 	return records, warning, err

@@ -63,6 +63,8 @@ func TestALabThatGrowsPastOneHostSaysWhatItsSitesAreOnce(t *testing.T) {
 		{"far", "far.invalid", "west", cluster.ByZones, "have no zone: n0000"},
 		{"far", "far.invalid", "", cluster.OneSite, ""},
 		{"next", "next.invalid", "", cluster.ByZones, ""},
+		{"abroad", "abroad.invalid", "west", cluster.ByZones, "have no zone: n0000"}, // the earlier word was not about this site
+		{"near", "near.invalid", "east", cluster.OneSite, ""},
 	} {
 		member := must(cluster.NewMember(c.name, c.peer, []string{c.name + "-a"}))
 		member.Zone, member.Ephemeral = c.zone, c.peer == cluster.NoPeer

@@ -54,9 +54,7 @@ func (m *Machine) keepSeal(f *Facts) {
 
 // AwaitsBackup reports whether some folder may lack claims that the next cut would drop. The operator's own Now stands for a run into each.
 func (m *Machine) AwaitsBackup(f *Facts) bool {
-	saysNow := m.hurried(f) || m.stillOwed(f)
-	excused := saysNow && !m.policy.Implied
-	if m.told.Next == m.told.Front || excused {
+	if m.told.Next == m.told.Front || m.toldNow(f) {
 		return false
 	}
 	return slices.ContainsFunc(f.BackupRuns, func(run manifest.BackupRun) bool { return m.expectsAnother(f, run) && !m.hasSaved(f, run.Folder) })
