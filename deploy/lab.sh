@@ -68,18 +68,24 @@ install_node() (
 
 # move_node FROM TO [HOST:PORT] moves the node on one machine to an empty one, where peers dial it at the new address, if one is given.
 # The old folder loses its node.key before the copy starts, so that it can never run beside the new one.
+# Its file `moved-to` names the machine that may have the key, so that a second try gives it to no third.
 move_node() (
 	set -o pipefail
 	[[ ${3-:1} =~ ^[][A-Za-z0-9.:_-]*:[0-9]+$ ]] || { echo "the address must be HOST:PORT" >&2 && exit 1; }
 	[[ $1 != "$2" ]] || { echo "move_node needs two machines" >&2 && exit 1; }
+	earlier=$(ssh "root@$1" 'cd /var/lib/echomem && if test -e moved-to; then cat moved-to; fi' </dev/null) || exit
+	if [[ -n $earlier && $earlier != "$2" ]]; then
+		echo "$earlier may have this node already; move it there, or wipe that machine and delete /var/lib/echomem/moved-to on $1" >&2 && exit 1
+	fi
 	prepare_machine "$2" || exit
 	ssh "root@$1" '
 		cd /var/lib/echomem && systemctl disable --now echomem &&
 		{ test -e node.key.moving || mv node.key node.key.moving; } && sync -f .' || exit
-	ssh "root@$1" 'tar -C /var/lib/echomem --exclude ./lost+found -cz .' | receive_folder "$2" || exit
+	ssh "root@$1" 'tar -C /var/lib/echomem --exclude ./lost+found --exclude ./moved-to -cz .' | receive_folder "$2" || exit
 	if [[ -n ${3-} ]]; then
 		ssh "root@$2" "sed -i -E \"s/^[[:space:]]*peer[[:space:]]*=.*/peer = '$3'/\" /var/lib/echomem/installing/new/settings.toml" || exit
 	fi
+	ssh "root@$1" "cd /var/lib/echomem && echo '$2' > moved-to && sync -f ." || exit
 	start_received "$2" && ssh "root@$1" 'rm /var/lib/echomem/node.key.moving'
 )
 

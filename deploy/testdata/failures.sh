@@ -55,6 +55,7 @@ FAILS=disable keeps "$rack3" move_node rack3 rack4
 CUT=100 IN=-xz keeps "$rack4" move_node rack3 rack4
 succeeds test ! -e "$rack3/node.key"
 FAILS=enable move_node rack3 rack4 new:2 && echo "FAIL: a node that did not start was moved" && failed=1
+keeps "$MACHINES/rack5/var/lib/echomem" move_node rack3 rack5 # since rack4 has the key, and may yet start
 echo 'taken since' >"$rack4/agents/operator.key"
 succeeds move_node rack3 rack4 new:2
 succeeds cmp "$rack4/node.key" lab/nodes/rack3/node.key

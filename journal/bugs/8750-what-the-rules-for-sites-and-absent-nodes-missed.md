@@ -40,6 +40,12 @@ A node of 0.5.0 gave a 201, crashed, and had a copy from just before written ove
 
 It waited to print its last error, and one SIGTERM did not end it, so no supervisor would start it again. That error now goes through the queue too. Test: `TestANodeThatFailsEndsThoughItsLogIsStalled`.
 
+## 8754. A second try of `move_node` could make two nodes
+
+The old machine keeps its key, renamed, until the new node has started. If that start failed and the operator chose a third machine, the second and the third both had a folder that could run, as in 3454.
+
+**Fix.** The old folder names the machine before that gets the key, and a move to any other is refused. Test: `TestTheGuidesCopiesAreWholeOrChangeNothing`, with stand-ins for ssh and systemd.
+
 ## What held, and what remains
 
 - A split of two and one filled two disks, and then all three. After the heal each node counted both witnesses, and had room. With the third node retired instead, the other two dropped and had room.
