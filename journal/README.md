@@ -1366,6 +1366,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [7105. A stalled log froze a node, and a closed one killed it](bugs/7105-a-stalled-log-froze-a-node.md)
 - [7106. A refilling node fired the critical alert for a split](bugs/7106-a-refill-fired-the-alert-for-a-split.md)
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
+- [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 
 ### Reviews and whole-lab checks
 
