@@ -146,6 +146,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [Giving up on the wrong peer](design/giving-up-on-the-wrong-peer.md)
 - [Sharing out a heal by turns](design/healing-by-turns.md)
 - [Healing a long split](design/healing.md) (superseded)
+- [Live work comes first, and late is not missing](design/live-work-comes-first.md)
 - [800,000 orphans within 256 MiB](design/memory-for-orphans.md)
 - [Named states for a pull, and one pass over the roster](design/named-states-for-pulls.md)
 - [Four old views that no node can tell](design/old-views-that-look-the-same.md)
@@ -154,9 +155,9 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
 - [Standing back](design/standing-back.md)
-- [Telling live claims from a backlog (not kept)](design/telling-live-claims-from-a-backlog.md)
+- [Telling live claims from a backlog (not kept)](design/telling-live-claims-from-a-backlog.md) (superseded)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
-- [What keeps a heal going (nothing kept)](design/what-keeps-a-heal-going.md)
+- [What keeps a heal going (nothing kept)](design/what-keeps-a-heal-going.md) (superseded)
 - [Where a heal's time goes](design/where-a-heals-time-goes.md)
 
 ### Running a lab
@@ -1365,6 +1366,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
 - [7105. A stalled log froze a node, and a closed one killed it](bugs/7105-a-stalled-log-froze-a-node.md)
 - [7106. A refilling node fired the critical alert for a split](bugs/7106-a-refill-fired-the-alert-for-a-split.md)
+- [8350. Slow jobs still make more pulls (open)](bugs/8350-slow-jobs-still-make-more-pulls.md)
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 
