@@ -71,6 +71,7 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 		heard, catchingUp := t.config.Clocks.Heard(rank)
 		if rank == r.Rank {
 			report, heard, catchingUp = t.own, now, !ready
+			report.Warnings = t.warnings.List()
 		}
 		n := Node{State(report.State), report.Why, now - heard, heard > 0, report.Warnings, report.Full, report.RefilledAt, int(report.Level)}
 		switch {
@@ -86,7 +87,7 @@ func (t *Table) Nodes(ready bool) map[string]Node {
 	return nodes
 }
 
-// absentWarning says that the lab is near to stopping its reads. Its words do not change with the number, or all nodes would report each change.
+// absentWarning says that the lab is near to stopping its reads.
 func (t *Table) absentWarning() string {
 	r, silent := t.links.Roster(), 0
 	for rank := range r.Nodes {
