@@ -78,11 +78,14 @@ func downgrade(t *testing.T, old string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = cluster.WaitReady(t.Context(), process)
-		process.Kill()
-		if err != nil {
+		t.Cleanup(process.Kill)
+		if err := cluster.WaitReady(t.Context(), process); err != nil {
 			t.Fatal(err)
 		}
+		if binary == old { // 0.1.0 keeps no other sign that a lab has begun, so an empty one would wait for `found`
+			run(t, ".", []string{"ECHOMEM_API=" + lab.Nodes[0].API, "ECHOMEM_TOKEN=" + lab.Nodes[0].Agents[0].Token}, old, "observe", "libfoo", "crashes")
+		}
+		process.Kill()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()

@@ -46,9 +46,15 @@ The old machine keeps its key, renamed, until the new node has started. If that 
 
 **Fix.** The old folder names the machine before that gets the key, and a move to any other is refused. Test: `TestTheGuidesCopiesAreWholeOrChangeNothing`, with stand-ins for ssh and systemd.
 
+## 8755. A test of the upgrade from 0.1.0 hung
+
+`TestEarlierReleases` had 0.1.0 start a lab and store nothing, and then waited for this release to be ready on it. Such a folder looks like a bundle, so that had passed only by the ten minutes in which founders began unasked.
+The node is right to wait for `found`. The old release now stores a claim first, and the checks are the same.
+
 ## What held, and what remains
 
 - A split of two and one filled two disks, and then all three. After the heal each node counted both witnesses, and had room. With the third node retired instead, the other two dropped and had room.
+- Nodes were killed 40 times just after a read had shown a drop, and no such claim came back. After 10 of those the node also ran 0.5.0, and was upgraded again.
 - 2,500 sightings with the kept verdict, under a total of 400, left 430 claims.
 - With one node of 0.5.0 on the larger side, a split lost both witnesses, as it does in a lab of 0.5.0 alone. That node leads the drop, and the changelog says so.
 - A trial's node that is started through a symbolic link does not find its file in `unstarted`, and leaves it there.
