@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ const (
 
 // ErrUnsaid refuses an observation whose Author is Unsaid.
 var ErrUnsaid = errors.New("nobody said who ran the tool")
+
+var errCopiedResolve = errors.New("a copy of a resolve would close what has been seen since it was written; if the fix is yours, import that line with --mine")
 
 // SetAuthor takes what a user has said. ECHOMEM_IMPORT_AS and ECHOMEM_RUN stand in for what they have not.
 func (o *Options) SetAuthor(mine, copied bool) error {
@@ -72,7 +75,12 @@ func (item *Item) attribute(options *Options) (err error) {
 		Copy jsontext.Value `json:"copy"`
 		Run  jsontext.Value `json:"run"`
 	}
-	if json.Unmarshal(item.Request, &l) != nil || l.Kind != client.Observe || l.Copy.Kind() == 't' {
+	switch {
+	case json.Unmarshal(item.Request, &l) != nil: // the node refuses it
+		return nil
+	case l.Kind == client.Resolve && options.Author == Copy:
+		return errCopiedResolve
+	case l.Kind != client.Observe, l.Copy.Kind() == 't':
 		return nil
 	}
 	item.testifies, item.named = options.Author != Copy, options.Run != ""
@@ -84,14 +92,27 @@ func (item *Item) attribute(options *Options) (err error) {
 	case options.Author == Copy:
 		item.Request, err = withMember(item.Request, "copy", true)
 	case options.Author == Mine && isAbsentText(l.Run):
-		content := jsontext.Value(slices.Clone(item.Request))
-		err = content.Canonicalize()
-		item.added.run = runName(sha256.Sum256(content))
+		item.added.run, err = runOfLine(item.Request)
 		if item.named {
 			item.added = label{run: options.Run, report: item.added.run}
 		}
 	}
 	return err
+}
+
+// runOfLine names a line by its content. A member that is empty, such as "body":null, is as one that is left out.
+func runOfLine(request RawRequest) (string, error) {
+	content := jsontext.Value(slices.Clone(request))
+	if err := content.Canonicalize(); err != nil {
+		return "", err
+	}
+	var members map[string]jsontext.Value
+	if err := json.Unmarshal(content, &members); err != nil {
+		return "", err
+	}
+	maps.DeleteFunc(members, func(_ string, value jsontext.Value) bool { return isAbsentText(value) || string(value) == "[]" })
+	text, err := json.Marshal(members, json.Deterministic(true))
+	return runName(sha256.Sum256(text)), err
 }
 
 // lineWithRun returns a line's request, with the run that the import gives one that has none.

@@ -117,6 +117,7 @@ func (o Options) withShared() Options {
 	if o.Shared == nil {
 		return o
 	}
+	o.projectIsShared = o.Project == "" && o.Shared.Project != ""
 	o.Project = cmp.Or(o.Project, o.Shared.Project)
 	o.Own, o.Library = givenOr(o.Own, o.Shared.Own), givenOr(o.Library, o.Shared.Library)
 	o.Rebases, o.Sites = givenOr(o.Rebases, o.Shared.Rebases), givenOr(o.Sites, o.Shared.Sites)

@@ -33,8 +33,8 @@ func TestTheUserSaysWhoseCodeIs(t *testing.T) {
 			"SEGV rows.c a < b < c < font", "SEGV rows.c a < b < c < font < main",
 		},
 		{
-			"a dependency with no debug data", strings.Replace(backtrace(false, "png::a", "png::b", "png::c", "viewer::main"), "m.rs", "/w/vendor/rows/src/lib.rs", 1), Options{Library: []string{"png"}},
-			"panic rows/src/lib.rs:3 png::a < png::b < png::c < viewer::main", "panic rows/src/lib.rs:3 png::a < png::b < png::c < viewer::main",
+			"a crate of the program's with no debug data", backtrace(false, "png::a", "png::b", "png::c", "png::d", "png::e", "png::f", "viewer::main"), Options{Own: []string{"png"}},
+			"panic m.rs:3 png::a < png::b < png::c < png::d < png::e < png::f < viewer::main", "panic m.rs:3 png::a < png::b < png::c < png::d < png::e < png::f",
 		},
 		{
 			"the program's shared library with no debug data", crash(7, "SEGV", "in a (/w/librows.so.1+0x1)", "in b (/w/librows.so.1+0x2)", "in c /w/app.c:3", "in d /w/app.c:4", "in main /w/app.c:5"), Options{Own: []string{"librows.so"}},

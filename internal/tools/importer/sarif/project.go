@@ -79,6 +79,21 @@ func imageName(reference string) string {
 	return dockerHub().ReplaceAllString(portOrTag().ReplaceAllString(reference, "$1$2"), "")
 }
 
+// OtherProject returns the image or repository of a run that is not about a project, or "". A run of git.example/org/png is about png too.
+func (r *Report) OtherProject(project string) string {
+	isIt := func(name string) bool { return name == project || strings.EqualFold(baseOf(name), project) }
+	for i := range r.runs {
+		names, _ := r.runs[i].repositories()
+		if image := r.runs[i].image(); image != "" {
+			names = slices.Insert(names, 0, image)
+		}
+		if len(names) > 0 && !slices.ContainsFunc(names, isIt) {
+			return names[0]
+		}
+	}
+	return ""
+}
+
 // image returns the name of the image that the run scanned, if it gives one.
 func (r *run) image() string {
 	for _, key := range []string{"imageName", "repoTags", "repoDigests"} {
