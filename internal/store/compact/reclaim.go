@@ -16,7 +16,7 @@ import (
 
 // Reclaim takes back the room of dropped claims, where there is enough to be worth copying the
 // survivors. It changes no answer, and may be stopped and repeated at will. It stops for a commit, which has it called again.
-// All nodes reclaim at once, so it is slow unless it is urgent.
+// All nodes reclaim at once, so it passes the gate for bulk work unless it is urgent.
 func (c *Compactor) Reclaim(ctx context.Context, urgent func() bool) error {
 	c.busy.Lock()
 	defer c.busy.Unlock()
