@@ -1370,6 +1370,10 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 
+### Importers, agents and the page
+
+- [8600 to 8604. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
+
 ### Reviews and whole-lab checks
 
 - [Expiry reopened and lost joined bugs](bugs/1780-expiry-reopened-and-lost-joined-bugs.md)
