@@ -35,6 +35,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
+| Other | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
