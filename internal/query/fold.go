@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -177,6 +178,8 @@ type folder struct {
 	judged seqset.Set     // the steps that have been in an evaluation
 	stale  lineage.Set    // the origins whose omitted steps must be judged again
 	kept   int            // by the last fold
+	// coming has the names of the next steps after its end, whose groups it keeps.
+	coming map[claim.Digest]bool
 }
 
 // foldFrom returns a folded step cache of the steps below a seq. It starts from another, unless that is nil.
@@ -268,7 +271,29 @@ func (f *folder) takeNew(parts []*Stage, from uint64) (err error) {
 			})
 		}
 	}
+	for member := 0; member < len(parts) && from > 0 && err == nil; member++ {
+		err = f.expect(parts[member].Number)
+	}
 	return cmp.Or(err, f.foldNow())
+}
+
+// expect asks for the groups of a finding's next steps. A watch that follows a second import of an old log would else fold again at each run.
+func (f *folder) expect(finding uint64) error {
+	room := f.v.Index.LargeAfter() / 8
+	err := f.v.eachStep(finding, f.end, f.v.Head.Claims, func(s *tally.Step) error {
+		if room--; room < 0 {
+			return errTooFarBehind
+		}
+		c, err := f.runs.number(f.v, s)
+		for _, name := range c.AppendAllNames(nil, nil) {
+			f.coming = marked(f.coming, f.runs.names[name-1].digest)
+		}
+		return err
+	})
+	if errors.Is(err, errTooFarBehind) {
+		return nil
+	}
+	return err
 }
 
 // lookAhead prepares for folding before all the new steps are in. It takes those that bear on the claims in hand, or may on any.
@@ -329,7 +354,11 @@ func (f *folder) foldNow() error {
 	}
 	// The latest claims are the likeliest to be copied or overtaken, which then costs no fold. The first is the parent of resolves.
 	recent := len(d.Claims) - f.v.Index.LargeAfter()/8
-	wanted := func(i int) bool { return i == 0 || i >= recent || f.lists[d.Claims[i].Member] == nil }
+	isComing := func(name uint32) bool { return name != 0 && f.coming[d.runs.names[name-1].digest] }
+	wanted := func(i int) bool {
+		c := &d.Claims[i]
+		return i == 0 || i >= recent || f.lists[c.Member] == nil || isComing(c.Run) || isComing(c.Report) || isComing(c.Key)
+	}
 	f.Fold = r.Fold(f.Extremes, wanted, d.hashes.order(f.v, &err))
 	for _, enrolment := range f.Lost {
 		f.stale.Add(f.signerTable.Origin(enrolment))

@@ -55,7 +55,7 @@ func (v *View) withFolded(key uint64, parts []*Stage, end uint64, signerTable *c
 }
 
 func (f *fold) bytes() int {
-	return 448*len(f.extremes) + 8*len(f.guards) + 48*(len(f.omitted)+len(f.ownPieces.byOrigin)) + 96*f.walks.remembered
+	return 448*len(f.extremes) + 8*len(f.guards) + 48*(len(f.omitted)+len(f.ownPieces.byOrigin)+len(f.ownPieces.unsearched)) + 96*f.walks.remembered
 }
 
 // countMessages is gather without the steps.

@@ -15,20 +15,23 @@ import (
 // ownPieces remembers, for a folded step cache, a claim of each origin with a piece that no other origin gave before.
 type ownPieces struct {
 	byOrigin map[uint32]tally.Listed
-	among    int // so many of its claims
+	// unsearched has, for some of the others, a clock below which they have no such claim that stands, or may come to.
+	unsearched map[uint32]uint64
+	among      int // so many of its claims
 	// count is the last answer, and settled that of the evaluation which it was for.
 	count   int
 	settled uint64
 }
 
 // moveTo forgets what some claims may have made untrue. Only an earlier claim can take the credit for a piece.
-func (o *ownPieces) moveTo(claims []counting.Claim) {
+func (o *ownPieces) moveTo(claims []counting.Claim, signerTable *counting.SignerTable) {
 	if o.byOrigin == nil || o.among > len(claims) {
-		*o = ownPieces{byOrigin: map[uint32]tally.Listed{}, among: len(claims)}
+		*o = ownPieces{byOrigin: map[uint32]tally.Listed{}, unsearched: map[uint32]uint64{}, among: len(claims)}
 	}
 	earliest := ^uint64(0)
 	for _, c := range claims[o.among:] {
-		earliest = min(earliest, c.Clock)
+		origin := signerTable.Origin(c.Enrolment)
+		earliest, o.unsearched[origin] = min(earliest, c.Clock), min(o.unsearched[origin], c.Clock)
 	}
 	maps.DeleteFunc(o.byOrigin, func(_ uint32, own tally.Listed) bool { return own.Clock >= earliest })
 	o.among = len(claims)
@@ -47,7 +50,7 @@ type foldedEvidence struct {
 // OwnEvidence is Weighing.OwnEvidence for a folded step cache.
 func (d *StepCache) OwnEvidence(v *View, s *Stage, r *Evaluation, signerTable *counting.SignerTable) (count int, err error) {
 	known := &d.fold.ownPieces
-	if known.moveTo(d.Claims[:r.Len()]); known.settled == r.Settled() {
+	if known.moveTo(d.Claims[:r.Len()], signerTable); known.settled == r.Settled() {
 		return known.count, nil
 	}
 	e := foldedEvidence{View: v, stage: s, signerTable: signerTable, d: d, r: r}
@@ -75,22 +78,31 @@ func (d *StepCache) OwnEvidence(v *View, s *Stage, r *Evaluation, signerTable *c
 // findOwn looks for a standing claim of an origin with a piece that no other origin gave before.
 func (e *foldedEvidence) findOwn(origin uint32) (own tally.Listed, found bool, err error) {
 	enrolments, read := e.enrolmentsOf(origin), 0
+	unsearched, undecided := e.d.fold.ownPieces.unsearched, ^uint64(0)
 	for i := 0; i < len(enrolments) && !found && err == nil; i++ {
-		err = e.lists.each(tally.ListOfGiver(enrolments[i]), 0, func(step tally.Listed) (more bool, err error) {
+		err = e.lists.each(tally.ListOfGiver(enrolments[i]), unsearched[origin], func(step tally.Listed) (more bool, err error) {
+			mayBe := false
 			if read++; step.Seq < e.stage.End {
 				own = step
-				found, err = e.isOwn(step)
+				found, mayBe, err = e.isOwn(step)
+			}
+			if mayBe {
+				undecided = min(undecided, step.Clock)
 			}
 			return !found, cmp.Or(err, e.Pace(read))
 		})
 	}
+	if !found && err == nil {
+		unsearched[origin] = undecided
+	}
 	return own, found, err
 }
 
-func (e *foldedEvidence) isOwn(step tally.Listed) (own bool, err error) {
+// isOwn reports whether a claim stands and has such a piece, and whether only its status, which may change, decides that.
+func (e *foldedEvidence) isOwn(step tally.Listed) (own, mayBe bool, err error) {
 	s, err := e.Index.Step(step.Seq)
 	if err != nil || s.Role != counting.Own {
-		return false, err
+		return false, false, err
 	}
 	names, namesErr := e.Index.NamesOf(&s)
 	h, err := e.Load(step.Seq)
@@ -101,10 +113,14 @@ func (e *foldedEvidence) isOwn(step tally.Listed) (own bool, err error) {
 		own = e.signerTable.Origin(giver.Enrolment) == e.signerTable.Origin(s.Enrolment)
 	}
 	if !own || err != nil {
-		return false, err
+		return false, false, err
 	}
 	_, r, i, err := e.d.evaluationWith(e.View, e.r, []*Stage{e.stage}, step.Seq, e.stage.End, e.signerTable)
-	return err == nil && r.Status(i) == counting.Stands, err
+	if err != nil {
+		return false, false, err
+	}
+	mayChange := r.Status(i).Live() || s.Derives() // a conclusion that has fallen still stands for a reader who is behind
+	return r.Status(i) == counting.Stands, mayChange && e.d.holds(step.Seq), nil
 }
 
 // firstGiver returns the claim of the lowest id that gave the same piece as another, which may be that one.

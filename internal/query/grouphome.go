@@ -107,16 +107,16 @@ func (x *excerpt) addIfBearing(s *tally.Step) error {
 	return x.add(0, s)
 }
 
-// lendersTo returns the origins whose roots an origin has derived a large finding from.
-func (v *View) lendersTo(finding uint64, origin uint32) (lenders lineage.Set, err error) {
-	lists, err := v.listsOf(finding, listsOfSteps)
+// lendersTo returns the origins whose roots an origin has derived a large finding from, at a stage.
+func (v *View) lendersTo(s *Stage, origin uint32) (lenders lineage.Set, err error) {
+	lists, err := v.listsOf(s.Number, listsOfSteps)
 	for _, enrolment := range v.enrolmentsOf(origin) {
 		if err != nil {
 			break
 		}
 		err = lists.each(tally.ListOfDeriver(enrolment), 0, func(step tally.Listed) (bool, error) {
 			r, err := v.Index.Row(step.Seq)
-			if err == nil {
+			if err == nil && step.Seq < s.End {
 				err = v.eachLender(&r, func(lender uint32) { lenders.Add(v.SignerTable.Origin(lender)) })
 			}
 			return true, err
@@ -127,7 +127,7 @@ func (v *View) lendersTo(finding uint64, origin uint32) (lenders lineage.Set, er
 
 // eachSharingWith calls add with at least those origins that are in a group with another, in a large finding.
 func (v *View) eachSharingWith(s *Stage, origin uint32, add func(origin uint32)) error {
-	x, err := v.newExcerpt([]*Stage{s}, v.Head.Claims)
+	x, err := v.newExcerpt([]*Stage{s}, s.End)
 	if err != nil {
 		return err
 	}

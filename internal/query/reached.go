@@ -23,11 +23,18 @@ func (w *withdrawals) originsReached(finding uint64, enrolment uint32, by *tally
 	if err != nil || s.Dead || w.signerTable.FormerRules() || s.Cited == lineage.One(enrolment) {
 		return r, err
 	}
-	if w.Index.Large(&s.Head) {
+	large := w.Index.Large(&s.Head)
+	if large && by != nil && !s.Head.Thinned() { // the answer decides the ids of a watch's events, so it goes by the finding as it was then
+		if s.Step, err = w.Index.StepOf(by); err != nil {
+			return r, err
+		}
+		s.End, large = w.end, int(s.Steps) > w.Index.LargeAfter()
+	}
+	if large {
 		return w.originsReachedInLarge(&s, origin, by)
 	}
 	var shared bool
-	err = w.withKinship(heldHome{finding: finding, signerTable: w.SignerTable}, w.Head.Claims, func(k *kinship) {
+	err = w.withKinship(heldHome{finding: finding, signerTable: w.SignerTable}, w.end, func(k *kinship) {
 		r.direct, shared = k.withLenders(r.direct, origin, w.end), k.sharedBelow(w.end)
 	})
 	if err != nil || !shared {
@@ -43,7 +50,7 @@ func (w *withdrawals) originsReached(finding uint64, enrolment uint32, by *tally
 
 // originsReachedInLarge takes for rejudged all the origins of the groups that may have changed.
 func (w *withdrawals) originsReachedInLarge(s *Stage, origin uint32, by *tally.Row) (r reached, err error) {
-	r.direct, err = w.lendersTo(s.Number, origin)
+	r.direct, err = w.lendersTo(s, origin)
 	r.direct.Add(origin)
 	add := func(other uint32) {
 		if !r.direct.Has(other) {
@@ -56,8 +63,10 @@ func (w *withdrawals) originsReachedInLarge(s *Stage, origin uint32, by *tally.R
 		err = w.eachSharingWith(s, origin, add)
 	default:
 		err = w.withHome(s.Number, by.Seq, func(h *home) error {
-			for other := range h.withRuns {
-				add(other)
+			for other, places := range h.withRuns {
+				if h.claims[places[0]].Seq < s.End {
+					add(other)
+				}
 			}
 			return nil
 		})

@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // retained returns by how many bytes a function leaves the heap larger.
@@ -97,4 +98,75 @@ func (w *world) reportAgain() {
 		c.Evidence = []claim.Evidence{{URI: "file:" + name()}}
 	}
 	w.make(by, w.inVersion6(c, name(), name()))
+}
+
+// hotCrash returns a store in which three agents have reported one crash often, all with the same input, and a fourth has copied a run.
+func (w *world) hotCrash(t *testing.T, runs int) *Store {
+	s := openPlain(t, Options{Dir: t.TempDir(), Signers: w, largeAfter: 2048})
+	for i := range runs {
+		w.sawWithInput(i%3, fmt.Sprint("job ", i))
+	}
+	w.sawWithInput(3, "job 0")
+	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
+	must(t, err)
+	return s
+}
+
+func (w *world) sawWithInput(by int, run string) *made {
+	input := claim.Evidence{SHA256: make([]byte, 32)}
+	return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: "crashes", Run: run, Evidence: []claim.Evidence{input}})
+}
+
+// Bug 8700. It once folded the finding again at each run.
+func TestAWatchFollowsASecondImportOfAHotCrashsLog(t *testing.T) {
+	const runs, copies = 5000, 2000
+	w := newWorld(t, 1, 4)
+	s := w.hotCrash(t, runs)
+	watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 4}, FromNow: true}, "")
+	must(t, err)
+	defer watch.Close()
+	from := len(w.claims)
+	for i := range copies {
+		w.sawWithInput(3, fmt.Sprint("job ", i+1))
+	}
+	w.sawWithInput(3, "a job of its own")
+	ingest(t, s, w.claims[from:]...)
+	if bytes := allocated(func() { w.equal("the events", len(w.told(watch)), 1) }); bytes > copies*(50<<10) {
+		t.Errorf("the watch took %d KiB for each copy", bytes/copies>>10)
+	}
+}
+
+// Bug 8701. After each new run, it once read all the claims of the witnesses that have none.
+func TestOwnEvidenceIsSoughtOnlyAmongNewClaims(t *testing.T) {
+	const runs, reads = 5000, 20
+	w := newWorld(t, 1, 4)
+	s := w.hotCrash(t, runs)
+	ownEvidence := func() int {
+		own, err := query.Answer(t.Context(), s.Queries(), func(v *query.View) (int, error) {
+			at, err := v.Latest(0)
+			if err != nil {
+				return 0, err
+			}
+			return v.OwnEvidenceAt(&at, v.SignerTable)
+		})
+		must(t, err)
+		return own
+	}
+	first, later := allocated(func() { ownEvidence() }), uint64(0)
+	for i := range reads {
+		ingest(t, s, w.sawWithInput(i%3, fmt.Sprint("new job ", i)))
+		later += allocated(func() { w.equal("the witnesses with evidence of their own", ownEvidence(), 1) })
+	}
+	if later > first {
+		t.Errorf("the first read took %d KiB, and the next %d took %d", first>>10, reads, later>>10)
+	}
+	ingest(t, s, w.make(w.enrolments[1], claim.Claim{Kind: claim.Observe, Subject: "x", Verdict: "crashes", Evidence: []claim.Evidence{{URI: "file:core"}}}))
+	w.equal("those once another has given a new piece", ownEvidence(), 2)
+}
+
+// Bug 8702. In the worlds of these seeds, claims that came later once changed the id of an event.
+func TestAnEventOfALargeFindingHasOneID(t *testing.T) {
+	for _, seed := range []uint64{119, 122} {
+		aResumedWatchGivesTheEventsOfOneThatStayed(t, seedsOfLargeFindings+seed)
+	}
 }

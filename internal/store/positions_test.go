@@ -128,33 +128,35 @@ func TestJustTheLastEventOfEachFindingIsCurrent(t *testing.T) {
 }
 
 func TestAResumedWatchGivesTheEventsOfOneThatStayed(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, seed, 5)
-			s := w.open(disktest.New())
-			ingest(t, s, w.grow(int(seed%2)*20)...)
-			q := WatchQuery{Threshold: pick(w.rng, Threshold{MinCount: 2}, Threshold{MinCount: 1}, Threshold{MinNodes: 2}, Threshold{MinCited: 3}), Changes: seed%3 == 0, FromNow: true}
-			steady, err := s.Watch(q, "")
-			must(t, err)
-			start := steady.Position()
-			var stayed []*WatchEvent
-			for range 6 {
-				ingest(t, s, w.grow(60)...)
-				stayed = append(stayed, eventsOf(t, steady)...)
-				w.withdraw()
-				s.SignersChanged()
-				stayed = append(stayed, eventsOf(t, steady)...)
-			}
-			away, err := s.Watch(q, start)
-			must(t, err)
-			resumed, last := eventsOf(t, away), map[claim.FindingID]bool{}
-			w.equal("events", len(resumed), len(stayed))
-			for i, e := range slices.Backward(resumed) {
-				w.equal("an event", []any{e.EventID, e.Finding.ID, e.Fell}, []any{stayed[i].EventID, stayed[i].Finding.ID, stayed[i].Fell})
-				w.equal("it is outdated", e.Outdated, last[e.Finding.ID])
-				last[e.Finding.ID] = true
-			}
-		})
+	eachSeed(t, aResumedWatchGivesTheEventsOfOneThatStayed)
+}
+
+func aResumedWatchGivesTheEventsOfOneThatStayed(t *testing.T, seed uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, seed, 5)
+		s := w.open(disktest.New())
+		ingest(t, s, w.grow(int(seed%2)*20)...)
+		q := WatchQuery{Threshold: pick(w.rng, Threshold{MinCount: 2}, Threshold{MinCount: 1}, Threshold{MinNodes: 2}, Threshold{MinCited: 3}), Changes: seed%3 == 0, FromNow: true}
+		steady, err := s.Watch(q, "")
+		must(t, err)
+		start := steady.Position()
+		var stayed []*WatchEvent
+		for range 6 {
+			ingest(t, s, w.grow(60)...)
+			stayed = append(stayed, eventsOf(t, steady)...)
+			w.withdraw()
+			s.SignersChanged()
+			stayed = append(stayed, eventsOf(t, steady)...)
+		}
+		away, err := s.Watch(q, start)
+		must(t, err)
+		resumed, last := eventsOf(t, away), map[claim.FindingID]bool{}
+		w.equal("events", len(resumed), len(stayed))
+		for i, e := range slices.Backward(resumed) {
+			w.equal("an event", []any{e.EventID, e.Finding.ID, e.Fell}, []any{stayed[i].EventID, stayed[i].Finding.ID, stayed[i].Fell})
+			w.equal("it is outdated", e.Outdated, last[e.Finding.ID])
+			last[e.Finding.ID] = true
+		}
 	})
 }
 
