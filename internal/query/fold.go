@@ -96,32 +96,45 @@ func (d *StepCache) follow(v *View, parts []*Stage, end uint64, signerTable *cou
 		return nil
 	}
 	room := f.kept + max(f.kept, v.Index.LargeAfter()/2) - len(d.Claims)
-	var added []counting.Claim
-	for member, p := range parts {
-		err := v.eachStep(p.Number, f.next, end, func(s *tally.Step) error {
-			if len(added) >= room {
-				return errMustFold
-			}
-			c, err := d.runs.number(v, s)
-			c.Member = uint8(member)
-			added = append(added, c)
-			return err
-		})
-		if err != nil {
-			return err
+	steps, reach, err := v.nextSteps(parts, f.next, end, room)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		var c counting.Claim
+		f.next = steps[i].Seq
+		if c, err = d.runs.number(v, &steps[i]); err == nil {
+			err = cmp.Or(d.checkApart(v, &c, signerTable), d.checkNewNames(v, parts))
+		}
+		if err == nil {
+			d.Claims = append(d.Claims, c)
 		}
 	}
-	slices.SortFunc(added, bySeqOfClaim)
-	for i := range added {
-		if err := d.checkApart(v, &added[i], signerTable); err != nil {
-			return err
-		}
-	}
-	if err := d.checkNewNames(v, parts); err != nil {
+	if err != nil {
 		return err
+	} else if f.next = reach; reach < end {
+		return errMustFold
 	}
-	d.Claims, f.next = append(d.Claims, added...), end
 	return nil
+}
+
+// nextSteps returns, in order, up to so many of some findings' steps in [from, to), and the seq below which that is all.
+func (v *View) nextSteps(parts []*Stage, from, to uint64, most int) (steps []tally.Step, reach uint64, _ error) {
+	for member, p := range parts {
+		room := most + 1
+		err := v.eachStep(p.Number, from, to, func(s *tally.Step) error {
+			s.Member = uint8(member)
+			if steps, room = append(steps, *s), room-1; room == 0 {
+				return errTooFarBehind
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errTooFarBehind) {
+			return nil, from, err
+		}
+	}
+	slices.SortFunc(steps, func(a, b tally.Step) int { return cmp.Compare(a.Seq, b.Seq) })
+	if len(steps) > most {
+		return steps[:most], steps[most].Seq, nil
+	}
+	return steps, to, nil
 }
 
 // checkApart returns errMustFold if a new step may change an extreme, or any claim of a class that has omitted ones.
@@ -271,27 +284,21 @@ func (f *folder) takeNew(parts []*Stage, from uint64) (err error) {
 			})
 		}
 	}
-	for member := 0; member < len(parts) && from > 0 && err == nil; member++ {
-		err = f.expect(parts[member].Number)
+	if from > 0 && err == nil {
+		err = f.expect(parts)
 	}
 	return cmp.Or(err, f.foldNow())
 }
 
-// expect asks for the groups of a finding's next steps. A watch that follows a second import of an old log would else fold again at each run.
-func (f *folder) expect(finding uint64) error {
-	room := f.v.Index.LargeAfter() / 8
-	err := f.v.eachStep(finding, f.end, f.v.Head.Claims, func(s *tally.Step) error {
-		if room--; room < 0 {
-			return errTooFarBehind
-		}
-		c, err := f.runs.number(f.v, s)
+// expect asks for the groups of the next steps. A watch that follows a second import of an old log would else fold again at each run.
+func (f *folder) expect(parts []*Stage) error {
+	steps, _, err := f.v.nextSteps(parts, f.end, f.v.Head.Claims, f.v.Index.LargeAfter()/8)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		var c counting.Claim
+		c, err = f.runs.number(f.v, &steps[i])
 		for _, name := range c.AppendAllNames(nil, nil) {
 			f.coming = marked(f.coming, f.runs.names[name-1].digest)
 		}
-		return err
-	})
-	if errors.Is(err, errTooFarBehind) {
-		return nil
 	}
 	return err
 }

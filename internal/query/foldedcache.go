@@ -2,7 +2,7 @@ package query
 
 import (
 	"cmp"
-	"math"
+	"errors"
 	"slices"
 
 	"tallowreach.example/echomem/claim"
@@ -92,35 +92,32 @@ func (v *View) stepBefore(s *Stage, end uint64) (seq uint64, err error) {
 	return step.Previous, err
 }
 
-// EachChangeOf calls fn with a finding's stage after each claim that may have changed its numbers, from a seq up to
-// another stage, until it returns false or fails.
-func (v *View) EachChangeOf(to *Stage, from uint64, fn func(*Stage) (more bool, err error)) (err error) {
-	more := true
-	after := func(seq uint64) {
-		var at Stage
-		if at, err = v.StageBefore(to.Number, seq+1); err == nil {
-			more, err = fn(&at)
+// EachChangeOf calls fn with a finding's numbers after each claim that changed them between two stages, and perhaps after others, until it returns false.
+// The claim may be in another finding. A fold remembers no history from before it was made, so a large finding takes one for each stretch.
+func (v *View) EachChangeOf(from, to *Stage, signerTable *counting.SignerTable, fn func(seq uint64, n counting.Numbers, d *StepCache) bool) (err error) {
+	at, reach, more := *from, to.End, true
+	stretch := func(d *StepCache, n int) error {
+		r, err := d.EvaluateOnwards(v, &at, n, reach, signerTable)
+		if err != nil {
+			return err
 		}
-		more = more && err == nil
+		more = at.End == from.End || fn(at.End-1, r.Before(at.End), d)
+		for end, numbers := range r.Between(at.End, reach) {
+			more = more && fn(end-1, numbers, d)
+		}
+		return nil
 	}
-	upTo := func(end uint64) {
-		var elsewhere []tally.Retraction
-		if more && (to.Conclusions || to.Head.Thinned()) {
-			elsewhere, _, err = v.retractionsBetween(from, end, math.MaxInt32)
-		}
-		for i := 0; i < len(elsewhere) && more; i++ {
-			after(elsewhere[i].Seq)
-		}
-		from, more = end+1, more && err == nil
+	if !v.Index.Large(&to.Head) {
+		return v.WithStepCache(to, stretch)
 	}
-	listErr := v.Index.EachInFinding(to.Number, from, func(r *tally.Row) bool {
-		if r.Seq < to.End && r.Role != counting.Bystander {
-			if upTo(r.Seq); more {
-				after(r.Seq)
+	for at.Head = to.Head; more && err == nil && at.End <= to.End; at.End = reach + 1 {
+		err = v.WithStepCacheUnder(&at, signerTable, func(d *StepCache, _ int) error {
+			if err := d.follow(v, []*Stage{&at}, to.End, signerTable); err != nil && !errors.Is(err, errMustFold) {
+				return err
 			}
-		}
-		return more && r.Seq < to.End
-	})
-	upTo(to.End)
-	return cmp.Or(err, listErr)
+			reach = min(d.fold.next, to.End)
+			return cmp.Or(stretch(d, d.below(reach)), v.Ctx.Err())
+		})
+	}
+	return err
 }

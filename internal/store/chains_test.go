@@ -69,7 +69,10 @@ func TestLongChainsCountAsThePlainWalkDoes(t *testing.T) {
 func TestAChainIsWalkedOnceWhateverLiesBeneathIt(t *testing.T) {
 	const links = 2000
 	for name, begin := range map[string]func(w *world) (by int, first *made){
-		"a second key": func(w *world) (int, *made) { return 0, w.saw(0, "first", "") },
+		"a second key": func(w *world) (int, *made) {
+			w.saw(2, "other", "") // a store knows only the keys that have signed
+			return 0, w.saw(0, "first", "")
+		},
 		"a void": func(w *world) (int, *made) {
 			w.voidOnly(w.saw(1, "other", ""))
 			return 1, w.saw(1, "first", "")

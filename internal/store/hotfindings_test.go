@@ -14,6 +14,7 @@ import (
 func retained(fn func()) int64 {
 	var before, after runtime.MemStats
 	runtime.GC()
+	runtime.GC() // which empties the pools
 	runtime.ReadMemStats(&before)
 	fn()
 	runtime.GC()
@@ -25,7 +26,8 @@ func retained(fn func()) int64 {
 func TestAReaderOfAHotCrashKeepsFewOfItsRuns(t *testing.T) {
 	const runs = 60_000
 	w := newWorld(t, 1, 4)
-	s := openPlain(t, Options{Dir: t.TempDir(), Signers: w, largeAfter: 256})
+	options := Options{Dir: t.TempDir(), Signers: w, largeAfter: 256}
+	s := openPlain(t, options)
 	for i := range runs {
 		w.saw(i%3, "x", fmt.Sprint("job ", i))
 	}
@@ -33,7 +35,8 @@ func TestAReaderOfAHotCrashKeepsFewOfItsRuns(t *testing.T) {
 	conclusion := w.infer(0, first)
 	_, err := s.Ingest(blocksOf(w.claims...), IngestOptions{SignedHere: true})
 	must(t, err)
-	settle(t, s)
+	must(t, s.Close()) // or what the writer frees meanwhile would hide what the readers keep
+	s = openPlain(t, options)
 	counts := func() (counts [2]int) {
 		for i, m := range []*made{first, conclusion} {
 			f, _, err := s.Finding(m.Finding())
@@ -168,5 +171,29 @@ func TestOwnEvidenceIsSoughtOnlyAmongNewClaims(t *testing.T) {
 func TestAnEventOfALargeFindingHasOneID(t *testing.T) {
 	for _, seed := range []uint64{119, 122} {
 		aResumedWatchGivesTheEventsOfOneThatStayed(t, seedsOfLargeFindings+seed)
+	}
+}
+
+// Bug 8703. To learn whether a later event overtakes its first, it once went back 256 steps from the end for each run, and sent nothing meanwhile.
+func TestAWatchThatIsFarBehindOnAHotCrashSoonTellsItsFirstEvent(t *testing.T) {
+	const runs = 20_000
+	w := newWorld(t, 1, 4)
+	s := w.hotCrash(t, 3)
+	watch, err := s.Watch(WatchQuery{Threshold: Threshold{MinCount: 4}, FromNow: true}, "")
+	must(t, err)
+	defer watch.Close()
+	from := len(w.claims)
+	for i := range runs {
+		w.saw(3-i%4, "x", fmt.Sprint("later job ", i))
+	}
+	_, err = s.Ingest(blocksOf(w.claims[from:]...), IngestOptions{SignedHere: true})
+	must(t, err)
+	bytes := allocated(func() {
+		events, err := watch.Step()
+		must(t, err)
+		w.equal("the events", len(events), 1)
+	})
+	if bytes > runs*(11<<10) {
+		t.Errorf("the step took %d KiB for each run", bytes/runs>>10)
 	}
 }

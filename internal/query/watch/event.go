@@ -124,34 +124,11 @@ func (w *Watch) newsWithin(v *query.View, is *query.Finding, from, to *query.Sta
 	if summed, err := v.Summed(new(query.Finding), to, signerTable); err != nil || summed || from.End == to.End {
 		return 0, false, err
 	}
-	if v.Index.Large(&to.Head) {
-		return w.newsWithinLarge(v, is, from, to, signerTable)
-	}
-	err = v.WithStepCache(to, func(d *query.StepCache, n int) error {
-		r, err := d.EvaluateOnwards(v, from, n, to.End, signerTable)
-		if err != nil {
-			return err
-		}
-		between := *is
-		for end, numbers := range r.Between(from.End, to.End) {
-			between.Take(numbers, d, signerTable)
-			if seq, news = end-1, w.isNews(is, &between); news {
-				break
-			}
-		}
-		return nil
-	})
-	return seq, news, err
-}
-
-// newsWithinLarge is newsWithin for a finding whose step cache is folded, and so remembers no history.
-// It also looks after each claim elsewhere that may have shaken a conclusion.
-func (w *Watch) newsWithinLarge(v *query.View, is *query.Finding, from, to *query.Stage, signerTable *counting.SignerTable) (seq uint64, news bool, err error) {
-	err = v.EachChangeOf(to, from.End, func(at *query.Stage) (bool, error) {
-		then, err := v.Numbers(at, signerTable, false)
-		then.Cited = is.Cited
-		seq, news = at.End-1, w.isNews(is, &then)
-		return !news, err
+	between := *is
+	err = v.EachChangeOf(from, to, signerTable, func(after uint64, numbers counting.Numbers, d *query.StepCache) bool {
+		between.Take(numbers, d, signerTable)
+		seq, news = after, w.isNews(is, &between)
+		return !news
 	})
 	return seq, news, err
 }
