@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/seqset"
@@ -95,32 +96,45 @@ func (d *StepCache) follow(v *View, parts []*Stage, end uint64, signerTable *cou
 		return nil
 	}
 	room := f.kept + max(f.kept, v.Index.LargeAfter()/2) - len(d.Claims)
-	var added []counting.Claim
-	for member, p := range parts {
-		err := v.eachStep(p.Number, f.next, end, func(s *tally.Step) error {
-			if len(added) >= room {
-				return errMustFold
-			}
-			c, err := d.runs.number(v, s)
-			c.Member = uint8(member)
-			added = append(added, c)
-			return err
-		})
-		if err != nil {
-			return err
+	steps, reach, err := v.nextSteps(parts, f.next, end, room)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		var c counting.Claim
+		f.next = steps[i].Seq
+		if c, err = d.runs.number(v, &steps[i]); err == nil {
+			err = cmp.Or(d.checkApart(v, &c, signerTable), d.checkNewNames(v, parts))
+		}
+		if err == nil {
+			d.Claims = append(d.Claims, c)
 		}
 	}
-	slices.SortFunc(added, bySeqOfClaim)
-	for i := range added {
-		if err := d.checkApart(v, &added[i], signerTable); err != nil {
-			return err
-		}
-	}
-	if err := d.checkNewNames(v, parts); err != nil {
+	if err != nil {
 		return err
+	} else if f.next = reach; reach < end {
+		return errMustFold
 	}
-	d.Claims, f.next = append(d.Claims, added...), end
 	return nil
+}
+
+// nextSteps returns, in order, up to so many of some findings' steps in [from, to), and the seq below which that is all.
+func (v *View) nextSteps(parts []*Stage, from, to uint64, most int) (steps []tally.Step, reach uint64, _ error) {
+	for member, p := range parts {
+		room := most + 1
+		err := v.eachStep(p.Number, from, to, func(s *tally.Step) error {
+			s.Member = uint8(member)
+			if steps, room = append(steps, *s), room-1; room == 0 {
+				return errTooFarBehind
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errTooFarBehind) {
+			return nil, from, err
+		}
+	}
+	slices.SortFunc(steps, func(a, b tally.Step) int { return cmp.Compare(a.Seq, b.Seq) })
+	if len(steps) > most {
+		return steps[:most], steps[most].Seq, nil
+	}
+	return steps, to, nil
 }
 
 // checkApart returns errMustFold if a new step may change an extreme, or any claim of a class that has omitted ones.
@@ -177,6 +191,8 @@ type folder struct {
 	judged seqset.Set     // the steps that have been in an evaluation
 	stale  lineage.Set    // the origins whose omitted steps must be judged again
 	kept   int            // by the last fold
+	// coming has the names of the next steps after its end, whose groups it keeps.
+	coming map[claim.Digest]bool
 }
 
 // foldFrom returns a folded step cache of the steps below a seq. It starts from another, unless that is nil.
@@ -268,7 +284,23 @@ func (f *folder) takeNew(parts []*Stage, from uint64) (err error) {
 			})
 		}
 	}
+	if from > 0 && err == nil {
+		err = f.expect(parts)
+	}
 	return cmp.Or(err, f.foldNow())
+}
+
+// expect asks for the groups of the next steps. A watch that follows a second import of an old log would else fold again at each run.
+func (f *folder) expect(parts []*Stage) error {
+	steps, _, err := f.v.nextSteps(parts, f.end, f.v.Head.Claims, f.v.Index.LargeAfter()/8)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		var c counting.Claim
+		c, err = f.runs.number(f.v, &steps[i])
+		for _, name := range c.AppendAllNames(nil, nil) {
+			f.coming = marked(f.coming, f.runs.names[name-1].digest)
+		}
+	}
+	return err
 }
 
 // lookAhead prepares for folding before all the new steps are in. It takes those that bear on the claims in hand, or may on any.
@@ -329,7 +361,11 @@ func (f *folder) foldNow() error {
 	}
 	// The latest claims are the likeliest to be copied or overtaken, which then costs no fold. The first is the parent of resolves.
 	recent := len(d.Claims) - f.v.Index.LargeAfter()/8
-	wanted := func(i int) bool { return i == 0 || i >= recent || f.lists[d.Claims[i].Member] == nil }
+	isComing := func(name uint32) bool { return name != 0 && f.coming[d.runs.names[name-1].digest] }
+	wanted := func(i int) bool {
+		c := &d.Claims[i]
+		return i == 0 || i >= recent || f.lists[c.Member] == nil || isComing(c.Run) || isComing(c.Report) || isComing(c.Key)
+	}
 	f.Fold = r.Fold(f.Extremes, wanted, d.hashes.order(f.v, &err))
 	for _, enrolment := range f.Lost {
 		f.stale.Add(f.signerTable.Origin(enrolment))
