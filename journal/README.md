@@ -1373,7 +1373,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Importers, agents and the page
 
-- [8600 to 8604. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
+- [8600 to 8605. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
 
 ### Reviews and whole-lab checks
 
