@@ -40,3 +40,8 @@ Two planted bugs check that: one closes what a resolve never saw, and one leaves
 - A job's second log that the resolver had not seen (824), or a second attempt of that job on the fixed code: the same calls.
 - A crash of code that was built before a resolve with no `at` (5092b): the fix may be older or newer than that build.
 - A pending resolve lists only its parent, since its node cannot know which of its sightings are in that finding. That errs towards open, and `resolve` refuses it without `--allow-pending`.
+
+## Fault tests on a starved machine
+
+At a load of 300, `TestCrashes` failed twice, by links that timed out and by answers of `too-slow`. Its outcome "level" needs all five nodes to show one digest in one poll, which such a lab may never do.
+`TestSplits` failed once on a watch's last word, under the earlier checker too. That node's watches were still sending, in bursts 1.4 s apart, when 1.5 s of silence ended the drain.
