@@ -11,6 +11,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [8604](../bugs/8600-finds-in-the-imports-new-rules.md) | Panics in two types' impls of a Rust trait are one finding, which invents a witness, if both are in the trait's file and have the same callers. 0.5.0 kept them apart. | [8604](../../test/open/8604-two-impls-in-a-traits-file-are-one-finding.py) |
 | Wrong answer | [389](../bugs/389-upgrade-splits-a-respelt-subject.md) | A finding that 0.2.0 stored with an id in mixed case after a wide mark, as in `png：Cve-2031-0042`, is not met by the same subject today. `explain` lists it as similar. | None |
 | Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
+| Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
 | Hang or refusal | [3459](../bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md) | Once the permanent machines have been replaced by the guide, no ephemeral bundle can join the lab. | [3459](../../test/open/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.py) |
@@ -35,7 +36,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [5933](../bugs/5933-a-slow-pull-of-few-large-claims.md) | A node keeps a slow peer for minutes if its backlog is under 4,096 large claims, though a quick peer has them all | [5933](../../test/open/long/5933-a-slow-pull-of-few-large-claims-is-never-changed.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
-| Other | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
