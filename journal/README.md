@@ -2,7 +2,7 @@
 
 Each entry records [a design decision](#design), [a measurement](#measurements) or [a bug](#bugs): the problem, the options with their numbers, and the wrong guesses.
 It tells of the code as it was then. One that a later entry reverses is marked as superseded. [docs/](../README.md#documentation) describes the product as it is,
-and [the README](../README.md#known-issues) lists the bugs that are open.
+and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ## Read these first
 

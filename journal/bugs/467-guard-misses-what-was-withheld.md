@@ -30,7 +30,7 @@ An expired claim still refuses nothing. `TestTheGuardKnowsWhatItShowedOfAClaimTh
 | A part of withheld text that was read elsewhere | The caller read it before it was withheld: refuse. | It is guessing the text letter by letter: say nothing. |
 
 To ask for a file that the server can read dismisses agents whose logs lie elsewhere, and a model can write a file too. To refuse every observation of a finding that the agent has read dismisses all verifiers. To wait until the node has everything stops publishing in a split.
-The case is `test/open/467-an-echo-with-invented-evidence-counts.py`.
+It is now a limit, and its case is deleted: an agent whose run wrote a log sends the same calls as one that made it up.
 
 ## A further attempt
 

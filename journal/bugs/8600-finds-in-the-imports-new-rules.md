@@ -8,7 +8,7 @@
 | 8601 | In a checkout whose `echomem.toml` names `png`, Trivy's reports of two other images were both filed under `png`, in one finding. Without the file each has its image's name. | Fixed: a report that names another project is refused until `--project` says which. Letting the report win would rename the findings of a team that moves its flag into the file. `import-project.txtar` |
 | 8602 | An `echomem.toml` that is a link to standard input ate the piped log. One that is a named pipe hung the import, which then ignored SIGTERM. | Fixed: it must be a regular file, as for MCP. `import-project.txtar` |
 | 8603 | One line, saved again with `"run":null` or `"body":""`, got another run each time, and counted 3. | Fixed: empty members are left out of the hash. `import-copy-resolves.txtar` |
-| 8604 | Real panics of Rust 1.95 in `impl Decode for Png` and `impl Decode for Gif`, both in the trait's `codec.rs` and called through `dyn Decode`, are one finding with a count of 2. 0.5.0 kept them apart. | Open, with a case. |
+| 8604 | Real panics of Rust 1.95 in `impl Decode for Png` and `impl Decode for Gif`, both in the trait's `codec.rs` and called through `dyn Decode`, are one finding with a count of 2. 0.5.0 kept them apart. | Fixed, by taking out 7104's rule. |
 | 8605 | A log with 100,000 reports of one fault stores 100,000 claims on each import. In one run on crowded cores the first took 49 s, and the second 85 s. Another agent's `--mine` had stored 13,000 when it was ended after 100 s. The counts were right. The author's next import then did not end in 100 s, and a list of findings got no answer in 45 s. The cause was not traced. | Open. The import could leave out the reports that the agent's claims already have. |
 
 **8604 is the price of 7104's fix.** With v0 mangling, a provided method and a type's own impl in the trait's file print the same frame, so no rule gets both right.

@@ -63,6 +63,9 @@ The one with the project's name is the program's, wherever it lies. Requiring `-
 So the type goes only if the source file is named after the trait or its module, and not after the type's. With both in one file the bug still splits by mangling.
 **This is the one new way to join:** two impls for the program's own types, written in the trait's file, with the same callers. No log tells them from a provided method.
 
+That rule was then taken out again, since a model's test on real Rust output made it join two bugs (8604). [Its patch](../paths/rust-provided-methods.patch) is kept.
+So 7104 is a limit: the two histories print the same frames, and in doubt a name splits. The figures here were taken with the rule in.
+
 **234.** Output can run into the file's name of a UBSan line that has no stack. Five patterns guessed whether it had. They are gone: a bare name is refused, unless the root has that file. `echomem.toml` marks the root, so that takes no flag.
 
 ## Old findings

@@ -8,9 +8,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
-| Wrong answer | [8604](../bugs/8600-finds-in-the-imports-new-rules.md) | Panics in two types' impls of a Rust trait are one finding, which invents a witness, if both are in the trait's file and have the same callers. 0.5.0 kept them apart. | [8604](../../test/open/8604-two-impls-in-a-traits-file-are-one-finding.py) |
 | Wrong answer | [389](../bugs/389-upgrade-splits-a-respelt-subject.md) | A finding that 0.2.0 stored with an id in mixed case after a wide mark, as in `png：Cve-2031-0042`, is not met by the same subject today. `explain` lists it as similar. | None |
-| Hole | [467](../bugs/467-guard-misses-what-was-withheld.md) | An agent reads a finding through MCP, and observes it with a log that no run wrote. | [467](../../test/open/467-an-echo-with-invented-evidence-counts.py) |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |

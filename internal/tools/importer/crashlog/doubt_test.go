@@ -207,11 +207,11 @@ func TestAnUncaughtExceptionIsNamedByItsType(t *testing.T) {
 	}
 }
 
-func TestAMethodOfATraitHasOneNameInBothManglings(t *testing.T) {
+// Bug 8604. With v0 mangling an impl in the trait's file looks like a method that the trait provides, and the type must stay.
+func TestEachImplOfATraitHasItsOwnNameInBothManglings(t *testing.T) {
 	for _, c := range []struct{ file, older, v0, want string }{
-		{"decode.rs", "pic::Decode::header", "<pic::Png as pic::Decode>::header", "pic::Decode::header"},
-		{"read/mod.rs", "pic::read::Decode::header::{{closure}}", "<pic::Png<u8> as pic::read::Decode>::header::{closure#0}", "pic::read::Decode::header::closure"},
-		{"lib.rs", "<T as pic::Sum>::sum", "<pic::png::Png as pic::Sum>::sum", "pic::Sum::sum"},
+		{"decode.rs", "<pic::Png as pic::Decode>::header", "<pic::Png as pic::Decode>::header", "pic::Png::Decode::header"},
+		{"decode.rs", "<pic::Gif as pic::Decode>::header", "<pic::Gif as pic::Decode>::header", "pic::Gif::Decode::header"},
 		{"png.rs", "<pic::Png as pic::Decode>::header", "<pic::Png as pic::Decode>::header", "pic::Png::Decode::header"},
 		{"lib.rs", "<pic::Gif as pic::Decode>::header", "<pic::Gif as pic::Decode>::header", "pic::Gif::Decode::header"},
 		{"decode.rs", "<u8 as pic::Decode>::header", "<u8 as pic::Decode>::header", "u8::Decode::header"},

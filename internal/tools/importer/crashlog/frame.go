@@ -16,7 +16,6 @@ type frame struct {
 	function string // without its result, parameters and template arguments
 	closure  string // its name as closureName gives it, if it is one of Go
 	class    string // of a C++ method that only its own file can call, if the log gives it
-	provided string // in Rust, its name as a method of its trait, if it may be one
 	mayBeCxx bool   // by its file, if it has one
 	rust     bool
 	linkage  linkage
@@ -130,9 +129,7 @@ func parseFrame(text string, rust bool) frame {
 	if signature != "<unknown>" {
 		f.function, library = functionName(signature, f.file, rust)
 	}
-	if f.rust = rust || rustSign().MatchString(signature); f.rust {
-		f.provided = providedName(signature, f.file)
-	} else {
+	if f.rust = rust || rustSign().MatchString(signature); !f.rust {
 		f.linkage = linkageOf(signature, f.function)
 		f.class, f.repository = f.localClass(signature), goHosted().FindString(f.function)
 	}

@@ -102,9 +102,6 @@ func (by naming) spell(own []frame, at []int, recursion bool) {
 		if !keepsNamespace {
 			f.function = f.sharedName(caller, direct)
 		}
-		if by.current() && f.provided != "" {
-			f.function = f.provided
-		}
 		if f.function == "" || f.entry || !f.mayBeCxx {
 			continue
 		}
