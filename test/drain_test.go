@@ -148,7 +148,7 @@ func foundFrom(t *testing.T, members string) *lab.Lab {
 	l := lab.New(t, lab.Plan{Nodes: 1})
 	l.Dir = filepath.Join(filepath.Dir(l.Dir), "members")
 	must(t, os.WriteFile(l.Dir+".txt", []byte(members), 0o600))
-	l.MustRun(httpapi.Client{}, "cluster", "init", "--dir", l.Dir, "--members", l.Dir+".txt")
+	l.MustRun(httpapi.Client{}, "cluster", "init", "--dir", l.Dir, "--members", l.Dir+".txt", "--one-site")
 	nodes, err := httpapi.LoadCluster(filepath.Join(l.Dir, "cluster.json"))
 	must(t, err)
 	l.Nodes[0] = nodes[0]
