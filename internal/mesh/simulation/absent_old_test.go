@@ -27,7 +27,7 @@ func TestAHolderCopiesAnOldClaimThatStillWaitedOnItsNode(t *testing.T) {
 func TestAHolderThatWasAwayGoesByNoEarlierWord(t *testing.T) {
 	t.Parallel()
 	for _, paused := range []bool{false, true} {
-		w := expiring(t, setup{nodes: 5})
+		w := expiring(t, setup{nodes: 10})
 		home := w.all[4]
 		c, holder := w.oldOrphan(home)
 		w.split(w.isolate([]*node{holder}))

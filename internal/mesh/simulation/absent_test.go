@@ -62,7 +62,7 @@ func TestAHolderCopiesThePendingClaimsOfANodeThatIsAway(t *testing.T) {
 // Its node lacks both claims, but has accepted only one. The other was on a disk that has been put back.
 func TestAHolderThatSleptDiscardsOnlyTheCopyOfWhatHasExpired(t *testing.T) {
 	t.Parallel()
-	w := expiring(t, setup{nodes: 5})
+	w := expiring(t, setup{nodes: 10})
 	home := w.all[4]
 	expired, last := w.orphans(home, 1)[0], w.orphans(home, 1)[0]
 	holder := w.onlyHolder(expired, home)
@@ -110,7 +110,7 @@ func TestAnAbsentNodesCopiesFillNoDisk(t *testing.T) {
 func TestWhatMayHaveExpiredGoesToNoOtherPool(t *testing.T) {
 	t.Parallel()
 	for _, imported := range []bool{false, true} {
-		w := expiring(t, setup{nodes: 5})
+		w := expiring(t, setup{nodes: 10})
 		home := w.all[4]
 		c := w.orphans(home, 1)[0]
 		holder := w.onlyHolder(c, home)

@@ -36,7 +36,7 @@ func TestFramesThatWaitInVainHoldUpNeitherWatermarksNorACut(t *testing.T) {
 // The first witness is dated long ago, so it comes and goes within seconds.
 func TestAClaimThatHasJustBeenDroppedIsTakenBack(t *testing.T) {
 	t.Parallel()
-	w := expiring(t, setup{nodes: 8})
+	w := expiring(t, setup{nodes: 10})
 	away, early := w.all[7], w.all[0]
 	markIn := func(d time.Duration) {
 		for _, n := range w.all {

@@ -8,10 +8,10 @@ import (
 // The split is longer than the grace, and than claims are kept, but shorter than the two together.
 func TestTheGraceForAnAbsentNodeBeginsWhenACutIsDue(t *testing.T) {
 	t.Parallel()
-	w := expiring(t, setup{nodes: 6})
+	w := expiring(t, setup{nodes: 10})
 	w.retain(100, 2*grace)
 	w.run(3 * grace)
-	w.split(w.isolate(w.all[5:]))
+	w.split(w.isolate(w.all[5:6]))
 	w.all[5].second(w.all[0].publish())
 	w.run(3*grace - 5*time.Second)
 	w.heal()
@@ -20,7 +20,7 @@ func TestTheGraceForAnAbsentNodeBeginsWhenACutIsDue(t *testing.T) {
 
 func TestANodeThatIsBehindKnowsTheCutInForce(t *testing.T) {
 	t.Parallel()
-	w := expiring(t, setup{nodes: 6})
+	w := expiring(t, setup{nodes: 10})
 	behind := w.all[5]
 	behind.kill()
 	w.awaitCut(3 * grace)
