@@ -54,7 +54,7 @@ const (
 	retireWaitPerClaim, leastRetireWait = 2 * time.Millisecond, 3 * time.Second
 )
 
-// logPacker packs what came plain. It takes a fifth of a core, or half of all cores once it has fallen behind.
+// logPacker packs what came plain. It passes the gate for bulk work, on one core or, once it has fallen behind, on half of them.
 // It waits for the end of a backlog. A file that it cannot pack stays as it is.
 type logPacker struct {
 	store *Store
@@ -109,7 +109,7 @@ func (p *logPacker) packNext(ctx context.Context, begun bool) (found bool, err e
 		for p.yields() && !s.compactor.Owes() && ctx.Err() == nil { // a reclaim waits for the file in hand
 			_ = pause.For(ctx, packingRest/4)
 		}
-		return s.compactor.Owes() || p.behind() && (p.idle() || runtime.GOMAXPROCS(0) >= leastCoresToFork)
+		return s.needsRoom()
 	}), pace)
 }
 
