@@ -62,14 +62,17 @@ func TestAClockThatIsAYearFastForSecondsLosesNothing(t *testing.T) {
 	})
 	t.Run("most nodes, on one host", func(t *testing.T) {
 		t.Parallel()
-		l := lab.Up(t, lab.Plan{Nodes: 3, Hosts: 1, Binary: lab.SkewableBinary(t)})
-		others := l.Enrol(2) // each on a host of its own; none is away, which would stop a drop whatever the clocks said
-		l.Start(others...)
-		awaitWhole(l)
-		a := agentOf(t, l, others[0], 0)
+		l := lab.Up(t, lab.Plan{Nodes: 7, Hosts: 3, Binary: lab.SkewableBinary(t)})
+		for _, node := range []int{4, 5} { // which leaves three nodes on the first host, and one on each of the others
+			l.Drain(node)
+			l.Stop(node)
+			l.Undrain(node)
+		}
+		a := agentOf(t, l, 1, 0)
 		young := a.observeMany("young", 500)
 		retain(l, time.Second, "--claims", "10")
-		signAYearAhead(t, l, fastFor, 0, 1, 2)
+		signAYearAhead(t, l, fastFor, 0, 3, 6)
+		l.Start(4, 5)
 		wantNothingLost(t, l, a, young)
 	})
 	t.Run("a full node that is cut off", func(t *testing.T) {

@@ -26,19 +26,17 @@ func withATotal(p *history.Policy) {
 func TestATotalThroughFaults(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		for name, faults := range map[string][]lab.Fault{"crashes": lab.Crashes, "splits": lab.Splits} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				lab.Isolate(t, func() {
-					l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
-					run := retainWith(t, l, wait, withATotal)
-					l.Inflict(*seed, *rounds, faults)
-					run.checkExpiry()
-				})
+	for name, faults := range map[string][]lab.Fault{"crashes": lab.Crashes, "splits": lab.Splits} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab.Isolate(t, func() {
+				l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
+				run := retainWith(t, l, withATotal)
+				l.Inflict(*seed, *rounds, faults)
+				run.checkExpiry()
 			})
-		}
-	})
+		})
+	}
 }
 
 // The retraction names only the second log's claim, so the first stays for its key alone.

@@ -18,21 +18,20 @@ func TestProceduresUnderLoad(t *testing.T) {
 	if !*long {
 		t.Skip("needs -long")
 	}
-	policies := map[string]func(*history.Policy){"keeping all": nil, "under a policy": func(*history.Policy) {}, "dropping meanwhile": dropMeanwhile}
-	for name, policy := range policies {
+	for name, policy := range map[string]bool{"keeping all": false, "under a policy": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			lab.Isolate(t, func() {
 				l := lab.Up(t, lab.Plan{Nodes: 5})
 				run := recordWith(t, l, func(c *workload.Config) { c.Rate, c.Reads, c.Late = 200, 150, 10*time.Second })
 				l.StopAgents = run.StopAgents
-				if policy != nil {
-					run.retain(policy)
+				if policy {
+					run.retain(func(*history.Policy) {})
 				}
 				l.Inflict(*seed, *rounds, slices.Concat(lab.Procedures, lab.Crashes[:3], lab.Splits[:2]))
 				l.Inflict(*seed, 1, []lab.Fault{lab.LoseHolders})
 				outcomes := []string{"publish local", "publish pending", "publish unknown", "drained", "moved claim sent again"}
-				if policy != nil {
+				if policy {
 					run.checkExpiry(outcomes...)
 				} else {
 					run.check(outcomes...)

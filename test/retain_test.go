@@ -19,20 +19,18 @@ import (
 // retainLittle starts a load on a lab that keeps its last five seconds, and waits for the first collection.
 // Most splits and outages are then longer than anything is kept, and than the grace.
 func retainLittle(t *testing.T, l *lab.Lab) *recorded {
-	return retainWith(t, l)
+	return retainWith(t, l, func(*history.Policy) {})
 }
 
-func retainWith(t *testing.T, l *lab.Lab, adjustments ...func(*history.Policy)) *recorded {
+func retainWith(t *testing.T, l *lab.Lab, adjust func(*history.Policy)) *recorded {
 	run := record(t, l)
-	run.retain(adjustments...)
+	run.retain(adjust)
 	return run
 }
 
-func (r *recorded) retain(adjustments ...func(*history.Policy)) {
+func (r *recorded) retain(adjust func(*history.Policy)) {
 	policy := history.Policy{Claims: int(5 * r.Rate), AtLeast: 2 * time.Second, Step: time.Second, Grace: 2 * time.Second, KeepCount: 2}
-	for _, adjust := range adjustments {
-		adjust(&policy)
-	}
+	adjust(&policy)
 	r.lab.Retain(policy, 0)
 	eventually(r.t, "a horizon", func() bool { return r.lab.Status(0).Horizon > history.Now().Add(-time.Minute).String() })
 }
@@ -66,42 +64,25 @@ func onBothFeeds(t *testing.T, test func(t *testing.T, binary func(testing.TB) s
 	}
 }
 
-// dropMeanwhile lets any nodes drop without the others for the length of a test. They wait 5 s for them, as under a grace of 2 s.
-func dropMeanwhile(p *history.Policy) { p.Now, p.Grace = true, time.Hour }
-
-// underBothWaits runs a test with a policy under which a small lab drops nothing during an outage, and with one under which it goes on.
-func underBothWaits(t *testing.T, test func(t *testing.T, wait func(*history.Policy))) {
-	for name, wait := range map[string]func(*history.Policy){"waiting for nodes": func(*history.Policy) {}, "dropping meanwhile": dropMeanwhile} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, wait)
-		})
-	}
-}
-
 func TestExpiryThroughCrashes(t *testing.T) {
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		onBothFeeds(t, func(t *testing.T, binary func(testing.TB) string) {
-			l := lab.Up(t, lab.Plan{Nodes: sized(5, 12), Binary: binary(t)})
-			run := retainWith(t, l, wait)
-			l.Inflict(*seed, *rounds, lab.Crashes)
-			run.checkExpiry("publish unknown", "level")
-		})
+	onBothFeeds(t, func(t *testing.T, binary func(testing.TB) string) {
+		l := lab.Up(t, lab.Plan{Nodes: sized(5, 12), Binary: binary(t)})
+		run := retainLittle(t, l)
+		l.Inflict(*seed, *rounds, lab.Crashes)
+		run.checkExpiry("publish unknown", "level")
 	})
 }
 
 func TestExpiryThroughSplits(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		onBothFeeds(t, func(t *testing.T, binary func(testing.TB) string) {
-			lab.Isolate(t, func() {
-				l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: binary(t)})
-				run := retainWith(t, l, wait)
-				l.Inflict(*seed, *rounds, lab.Splits)
-				run.checkExpiry("publish local", "publish pending")
-			})
+	onBothFeeds(t, func(t *testing.T, binary func(testing.TB) string) {
+		lab.Isolate(t, func() {
+			l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: binary(t)})
+			run := retainLittle(t, l)
+			l.Inflict(*seed, *rounds, lab.Splits)
+			run.checkExpiry("publish local", "publish pending")
 		})
 	})
 }
@@ -110,13 +91,11 @@ func TestExpiryThroughSplits(t *testing.T) {
 func TestExpiryWithNothingPinned(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		lab.Isolate(t, func() {
-			l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
-			run := retainWith(t, l, wait, func(p *history.Policy) { p.KeepCount = 0 })
-			l.Inflict(*seed, *rounds, lab.Splits)
-			run.checkExpiry("publish local", "publish pending")
-		})
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(6, 12), Binary: lab.SkewableBinary(t)})
+		run := retainWith(t, l, func(p *history.Policy) { p.KeepCount = 0 })
+		l.Inflict(*seed, *rounds, lab.Splits)
+		run.checkExpiry("publish local", "publish pending")
 	})
 }
 
@@ -124,26 +103,22 @@ func TestExpiryWithNothingPinned(t *testing.T) {
 func TestExpiryThroughDrains(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		lab.Isolate(t, func() {
-			l := lab.Up(t, lab.Plan{Nodes: sized(4, 12), Binary: lab.SkewableBinary(t)})
-			run := retainWith(t, l, wait)
-			l.Inflict(*seed, 2**rounds, lab.Drains)
-			run.checkExpiry("publish local", "drained")
-		})
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: sized(4, 12), Binary: lab.SkewableBinary(t)})
+		run := retainLittle(t, l)
+		l.Inflict(*seed, 2**rounds, lab.Drains)
+		run.checkExpiry("publish local", "drained")
 	})
 }
 
 func TestExpiryThroughPowerCuts(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		lab.Isolate(t, func() {
-			l := upOnRealDisks(t, lab.Plan{Nodes: 3, Binary: lab.SkewableBinary(t)})
-			run := retainWith(t, l, wait)
-			l.Inflict(*seed, 2**rounds, slices.Concat(lab.PowerCuts, lab.MidCollection))
-			run.checkExpiry("publish unknown")
-		})
+	lab.Isolate(t, func() {
+		l := upOnRealDisks(t, lab.Plan{Nodes: 3, Binary: lab.SkewableBinary(t)})
+		run := retainLittle(t, l)
+		l.Inflict(*seed, 2**rounds, slices.Concat(lab.PowerCuts, lab.MidCollection))
+		run.checkExpiry("publish unknown")
 	})
 }
 
@@ -151,19 +126,17 @@ func TestExpiryThroughPowerCuts(t *testing.T) {
 func TestExpiryWithSkewedClocks(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	underBothWaits(t, func(t *testing.T, wait func(*history.Policy)) {
-		lab.Isolate(t, func() {
-			l := lab.Up(t, lab.Plan{Nodes: 5, Binary: lab.SkewableBinary(t)})
-			run := retainWith(t, l, wait, func(p *history.Policy) { p.Claims, p.AtLeast = 10, 5*time.Second })
-			l.Skew(0, 30*365*24*time.Hour)
-			l.Skew(1, -time.Hour)
-			l.Slew(2, time.Second)
-			l.Slew(3, -2*time.Second)
-			awaitSkew(t, l, 1, -time.Hour)
-			l.Inflict(*seed, *rounds, slices.Concat(lab.Crashes[:3], lab.Splits[:2]))
-			time.Sleep(5 * time.Second)
-			run.checkExpiry()
-		})
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 5, Binary: lab.SkewableBinary(t)})
+		run := retainWith(t, l, func(p *history.Policy) { p.Claims, p.AtLeast = 10, 5*time.Second })
+		l.Skew(0, 30*365*24*time.Hour)
+		l.Skew(1, -time.Hour)
+		l.Slew(2, time.Second)
+		l.Slew(3, -2*time.Second)
+		awaitSkew(t, l, 1, -time.Hour)
+		l.Inflict(*seed, *rounds, slices.Concat(lab.Crashes[:3], lab.Splits[:2]))
+		time.Sleep(5 * time.Second)
+		run.checkExpiry()
 	})
 }
 

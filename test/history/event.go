@@ -133,8 +133,6 @@ type Policy struct {
 	Total     int           `json:"total,omitempty"`
 	Witnesses int           `json:"witnesses,omitempty"`
 	Reach     bool          `json:"reach,omitempty"`
-	// Now skips the grace. For as long as that would have run, nodes drop however many are away.
-	Now bool `json:"now,omitempty"`
 }
 
 // Block stands for an exported block.

@@ -73,9 +73,6 @@ func retainArguments(policy history.Policy) []string {
 	if policy.Reach {
 		arguments = append(arguments, "--reach")
 	}
-	if policy.Now {
-		arguments = append(arguments, "--now")
-	}
 	return arguments
 }
 
