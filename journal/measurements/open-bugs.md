@@ -9,7 +9,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
 | Wrong answer | [8653](../bugs/8650-resolves-across-an-upgrade-and-equal-dates.md) | Past 4,096 dates in a finding, a resolve hides a regression that an agent's own clock dates among its older sightings. With fewer, it hides one that has the very date of a listed one. | [8653](../../test/open/8653-a-resolve-hides-a-regression-among-its-origins-own-dates.py) |
-| Wrong answer | [8604](../bugs/8600-finds-in-the-imports-new-rules.md) | Panics in two types' impls of a Rust trait are one finding, which invents a witness, if both are in the trait's file and have the same callers. 0.5.0 kept them apart. | [8604](../../test/open/8604-two-impls-in-a-traits-file-are-one-finding.py) |
 | Wrong answer | [389](../bugs/389-upgrade-splits-a-respelt-subject.md) | A finding that 0.2.0 stored with an id in mixed case after a wide mark, as in `png：Cve-2031-0042`, is not met by the same subject today. `explain` lists it as similar. | None |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
