@@ -35,8 +35,6 @@ func (k *checker) judgeAudit() {
 		if n := f.listed.Load(); n != 1 && slices.ContainsFunc(f.claims, (*claim).held) {
 			k.fail(Counts, nil, "finding %v is %d times in the list of all findings", f.statement, n)
 		}
-		if o := k.final().openCountOf(f); o.least != o.most {
-		}
 		if n := f.listedOpen.Load(); k.listsOpen && !timesListed(k.final().openCountOf(f)).has(int(n)) {
 			k.fail(Counts, nil, "finding %v has open count %v, and is %d times in the list of open ones", f.statement, k.final().openCountOf(f), n)
 		}
