@@ -27,14 +27,30 @@ func (v *View) anyLarge(parts []*Stage) bool {
 	return slices.ContainsFunc(parts, func(s *Stage) bool { return v.Index.Large(&s.Head) })
 }
 
-// withFolded calls fn with a folded step cache of some findings' steps below a seq. It is kept under a key.
-func (v *View) withFolded(key uint64, parts []*Stage, end uint64, signerTable *counting.SignerTable, fn func(*StepCache) error) error {
+// foldsOf returns the step cache that has some findings' folds.
+func (v *View) foldsOf(key uint64, parts []*Stage) *StepCache {
 	v.foldCaches.forgetStale(v.Tip)
 	dropped := uint64(0)
 	if len(parts) > 1 || parts[0].Head.Thinned() {
 		dropped = v.Dropped + 1
 	}
-	all := v.foldCaches.get(key, dropped)
+	return v.foldCaches.get(key, dropped)
+}
+
+// foldedSince reports whether a reader of a later moment has folded a finding. More readers than there are folds would push out each other's.
+func (v *View) foldedSince(s *Stage) bool {
+	if !v.Index.Large(&s.Head) {
+		return false
+	}
+	all := v.foldsOf(s.Number, []*Stage{s})
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return slices.ContainsFunc(all.folds, func(d *StepCache) bool { return d.fold.from > s.End })
+}
+
+// withFolded calls fn with a folded step cache of some findings' steps below a seq. It is kept under a key.
+func (v *View) withFolded(key uint64, parts []*Stage, end uint64, signerTable *counting.SignerTable, fn func(*StepCache) error) error {
+	all := v.foldsOf(key, parts)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	d, err := all.folds.at(v, parts, end, signerTable)

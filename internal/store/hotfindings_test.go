@@ -197,3 +197,33 @@ func TestAWatchThatIsFarBehindOnAHotCrashSoonTellsItsFirstEvent(t *testing.T) {
 		t.Errorf("the step took %d KiB for each run", bytes/runs>>10)
 	}
 }
+
+// Bug 8704. Each of an import's batches is answered from its own snapshot. With more of those than folds, each claim once cost a fold.
+func TestTheBatchesOfASecondImportShareAFold(t *testing.T) {
+	const batches, size = 12, 300
+	w := newWorld(t, 1, 4)
+	s := w.hotCrash(t, 5000)
+	var views []*query.View
+	from := len(w.claims)
+	for i := range batches * size {
+		if w.sawWithInput(3, fmt.Sprint("job ", i+1)); i%size == size-1 {
+			ingest(t, s, w.claims[len(w.claims)-size:]...)
+			p, unpin := s.Pin()
+			defer unpin()
+			views = append(views, s.Queries().ViewOf(t.Context(), p))
+		}
+	}
+	const rounds = 20
+	bytes := allocated(func() {
+		for round := range rounds {
+			for i, v := range views {
+				r, err := v.Resolve(uint64(from + i*size + round))
+				must(t, err)
+				w.equal("a copy stands", r.Stands, false)
+			}
+		}
+	})
+	if bytes > rounds*batches*(500<<10) {
+		t.Errorf("a reply took %d KiB", bytes/rounds/batches>>10)
+	}
+}

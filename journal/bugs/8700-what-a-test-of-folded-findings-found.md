@@ -1,4 +1,4 @@
-# 8700 to 8703. What a test of folded findings found
+# 8700 to 8704. What a test of folded findings found
 
 A model that had written none of the code found these. It compared a store that folds a finding of over 16,384 steps with one that folds nothing. No count or status differed.
 The times are CPU time on a busy machine, one run each, for 5 origins and for 2,000.
@@ -19,6 +19,9 @@ A later claim that joins two groups can still widen the answer. The events are t
 
 **8703.** For each step, it found the stage by going back up to 256 steps from the end. At that rate half a million runs take the 45 s after which a reader hangs up, and begins the same step again.
 It now appends as many steps as a fold will take, and reads the evaluation's history, as it does for a small finding. `follow` used to append all or nothing.
+
+**8704.** On a real node, a second agent's import of a log with 22,000 reports of one crash had not ended after 80 s, and had taken 53 s of the node's CPU. A dump showed 13 batches being answered, each from its own snapshot.
+A finding keeps six folds, so they pushed out each other's. A reader who finds a later fold now moves to a later snapshot, as it does for a small finding. The import then took 26 s, and 8 of CPU, where the first took 17 and 3.
 
 **Two tests passed on the old code.** `TestAReaderOfAHotCrashKeepsFewOfItsRuns` measured while memory from the import was being freed, and got -75 bytes a run. With the store reopened, it gets 934 there and 45 now.
 The chain's "second key" had never signed, so the store did not know of it.
