@@ -2,7 +2,7 @@
 
 Each entry records [a design decision](#design), [a measurement](#measurements) or [a bug](#bugs): the problem, the options with their numbers, and the wrong guesses.
 It tells of the code as it was then. One that a later entry reverses is marked as superseded. [docs/](../README.md#documentation) describes the product as it is,
-and [the README](../README.md#known-issues) lists the bugs that are open.
+and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ## Read these first
 
@@ -1373,7 +1373,7 @@ and [the README](../README.md#known-issues) lists the bugs that are open.
 
 ### Importers, agents and the page
 
-- [8600 to 8604. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
+- [8600 to 8605. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
 
 ### Reviews and whole-lab checks
 
