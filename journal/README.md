@@ -1369,7 +1369,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [8350. Slow jobs still make more pulls (open)](bugs/8350-slow-jobs-still-make-more-pulls.md)
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
 - [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
-- [8700 to 8703. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
+- [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 
 ### Importers, agents and the page
