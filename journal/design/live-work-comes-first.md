@@ -107,7 +107,7 @@ The first two aims are **both not met**:
 - The search for a rate did not settle: 215 to 1,762 a second, for 30 to 78% busy. It starts at 1,000 a second, and does not wait for a lab to recover from a rate that was too high.
 - Some labs were not calm when the fault began. In `tenth` 1 and `roll` 2 of the new build, `synced_age_before_s` was over 4 s. And its median node spent from 1.9 to 28 µs on a claim, which should hardly vary.
 
-That does not excuse the result: once tipped, the new build stayed collapsed after the 1,000 nodes had gone, and pulled about as much as 0.5.0. So the second stable state is still there.
+That does not excuse the result: in four runs of six the new build had not settled long after the 1,000 nodes had gone, and it pulled about as much as 0.5.0. So the second stable state is still there.
 Next, run one lab alone at a fixed `--rate`, on 0.5.0, b036fed9 and this build.
 
 ### The signature tables were a wrong lead
