@@ -350,7 +350,9 @@ func TestAPeerThatStopsReadingCostsBoundedMemoryAndDelaysNobody(t *testing.T) {
 
 func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 	t.Parallel()
-	_, honest, enrolled := labWithRogue(t)
+	l := newLab(t, 3)
+	l.keepPlain = func() bool { return true } // or the node may offer a dictionary, and supply nothing until that is answered
+	honest, enrolled := l.startWithRogue()
 	ids := honest[0].add(400, 64<<10)
 	slices.SortFunc(ids, claim.ID.Compare)
 	var everything wire.Fetch
