@@ -13,7 +13,6 @@ func TestALateLabMakesNoCutSoItsWitnessesMeet(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 5})
 	w.twins = map[int32]int32{}
-	w.batch(w.all[2], 200)
 	w.run(grace)
 	for _, n := range w.all {
 		n.tamper = func(message wire.Message) wire.Message {
@@ -26,7 +25,9 @@ func TestALateLabMakesNoCutSoItsWitnessesMeet(t *testing.T) {
 	first := int32(len(w.claims))
 	each(w.all, func(n *node) { w.keep(n, 1) })
 	w.twins[first], w.twins[first+4] = first+4, first
-	w.run(15 * time.Second)
+	w.run(10 * time.Second)
+	w.batch(w.all[2], 200) // so that the witnesses are not among the newest
+	w.run(10 * time.Second)
 	w.retain(100, 5*time.Second)
 	w.run(3 * grace)
 	each(w.all, func(n *node) { n.tamper = nil })
