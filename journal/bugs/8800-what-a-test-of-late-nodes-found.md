@@ -1,0 +1,21 @@
+# 8800 to 8802. What a test of late nodes found
+
+A model that had written none of the code found these, in [the rules for late claims](../design/live-work-comes-first.md). Neither 8800 nor 8801 was ever released.
+
+| Bug | Kind | What happened |
+| --- | --- | --- |
+| 8800 | Loss | Five nodes were in one tree, but no pull ended. Each covered only itself, and they made a cut after one grace. Two witnesses on two nodes were both dropped as lone. |
+| 8801 | Refusal | The roots answered no pull, and one node restarted every 4 s. The others never asked another peer, and did not agree in 60 s. |
+| 8802 | A test | TestAFetchEndsThePeersPullOnAnotherLink lost its link on loaded machines. |
+
+**8800.** A late node now stays established, and expiry took that for ready. Its other two guards, the majority and the tenth, both count the trees' members as in touch.
+With the earlier rule put back, the scenario passes. Now a node under 45% counts as depleted outside a heal, so its wait for the others starts again.
+We could have told expiry that it is not ready, as before. That also makes its marking strict, which costs CPU just when the node is late.
+
+What remains is older: a node that is ready, or in a heal, waits only one grace for members of its trees whose watermarks are old, however many they are.
+A first form of the scenario began just after a cut. Each cut counts as a heal, so the nodes stayed ready by receipts, cut again, and lost two witnesses that had never been acknowledged.
+
+**8801.** The search waited for the trees to be still for 5 s, without a bound. It now waits only until the node has been unready for 20 s. The lab agrees in 33 to 40 s on eight seeds.
+
+**8802.** We guessed starvation, since the link was reset after about 25 s. A pause of 8 s before the fetch shows it every time: the store has made a dictionary by then.
+The node offers that, and supplies nothing until the answer, which the test's peer never gives. The node's own pull on that link ends it after 20 s. With the store kept plain, the same fetch takes 0.2 s.
