@@ -72,7 +72,7 @@ func TestOneLinkIsFoundByANodeThatIsBusyWithAnother(t *testing.T) {
 	delay := w.delay
 	w.delay = func(from, to int) time.Duration {
 		if between(from, to, near) {
-			return 150 * time.Millisecond
+			return 250 * time.Millisecond
 		}
 		return delay(from, to)
 	}
