@@ -1371,6 +1371,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
 - [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
+- [8800 to 8803. What a test of late nodes found](bugs/8800-what-a-test-of-late-nodes-found.md)
 
 ### Importers, agents and the page
 
