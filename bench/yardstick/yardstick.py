@@ -37,8 +37,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from disturbances import LIMITS, SCENARIOS, SPLIT_LIMITS
 from processes import Lab, args, cpus
-from scenarios import LIMITS, SCENARIOS, SPLIT_LIMITS
 
 
 async def main() -> int:
