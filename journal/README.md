@@ -879,7 +879,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [1945. A refilled node is counted as connected without all that it had acknowledged](bugs/1945-a-refilled-node-is-counted-without-its-old-claims.md)
 - [1960. Claims that come back move the far horizon](bugs/1960-returned-claims-move-the-far-horizon.md)
 - [1961. A stream that was held back outlived its store](bugs/1961-a-stream-outlives-its-store.md)
-- [2060. A lab in which every node catches up is slow to be ready (open)](bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)
+- [2060. A lab in which every node catches up is slow to be ready](bugs/2060-a-lab-that-all-catches-up-is-slow-to-be-ready.md)
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
 - [3000. One machine pages a regression past `--min-nodes`](bugs/3000-one-machine-pages-a-regression-past-min-nodes.md)
 - [3001. The recipe for `next` handed out `not-reproduced` as work](bugs/3001-next-hands-out-not-reproduced.md)
@@ -1364,8 +1364,10 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [6200. A crash brought back what a node had owed](bugs/6200-a-crash-brings-back-what-a-node-owed.md)
 - [6201. A test assumed that a pending claim has at most two holders](bugs/6201-a-test-assumed-few-holders.md)
 - [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
+- [7001. A waiting chain that crosses nodes outlasts the heal (open)](bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md)
 - [7105. A stalled log froze a node, and a closed one killed it](bugs/7105-a-stalled-log-froze-a-node.md)
 - [7106. A refilling node fired the critical alert for a split](bugs/7106-a-refill-fired-the-alert-for-a-split.md)
+- [7116. A new disk on a narrow line stores next to nothing for minutes (open)](bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md)
 - [8350. Slow jobs still make more pulls (open)](bugs/8350-slow-jobs-still-make-more-pulls.md)
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
 - [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
