@@ -45,3 +45,8 @@ Two planted bugs check that: one closes what a resolve never saw, and one leaves
 
 At a load of 300, `TestCrashes` failed twice, by links that timed out and by answers of `too-slow`. Its outcome "level" needs all five nodes to show one digest in one poll, which such a lab may never do.
 `TestSplits` failed once on a watch's last word, under the earlier checker too. That node's watches were still sending, in bursts 1.4 s apart, when 1.5 s of silence ended the drain.
+
+## The checker contradicted itself
+
+The tightened checker then failed `TestAvailability` with an open count of "at least 8 and at most 7". One resolve had closed a report's date, and a later one its job's build.
+The lower bound asked each resolve about the later of the two times, and so took the report for open. It now asks about each time. The product's 7 was right.
