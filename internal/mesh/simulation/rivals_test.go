@@ -98,8 +98,8 @@ func justAfterABacklog(t *testing.T) (w *world, peer, n *node) {
 	peer, n = w.all[0], w.all[1]
 	w.fill(peer, 20_000)
 	w.run(10 * time.Second)
-	w.keep(peer, 200)
-	w.within(time.Second, "pulled", n.has(20_200))
+	w.keep(peer, 5000)
+	w.within(time.Second, "pulled", n.has(25_000))
 	return w, peer, n
 }
 
@@ -108,7 +108,7 @@ func TestAFewScatteredClaimsDoNotWaitAfterABacklog(t *testing.T) {
 	t.Parallel()
 	w, peer, n := justAfterABacklog(t)
 	w.keep(peer, 50)
-	w.within(time.Second, "pulled", n.has(20_250))
+	w.within(time.Second, "pulled", n.has(25_050))
 }
 
 func TestAPeerThatIsFarBehindIsSparedAfterABacklog(t *testing.T) {
@@ -125,7 +125,7 @@ func TestAPeerThatIsFarBehindIsSparedAfterABacklog(t *testing.T) {
 	w.keep(peer, 1)
 	w.run(2 * time.Second)
 	atMost(t, "bytes of requests", asked, 1000)
-	w.within(3*time.Second, "pulled", n.has(22_201))
+	w.within(3*time.Second, "pulled", n.has(27_001))
 }
 
 // The peer's one new claim lies behind the 20,000 that it lacks.
@@ -146,7 +146,7 @@ func TestABusyPeerIsSparedAnExpensiveComparison(t *testing.T) {
 	w.run(400 * time.Millisecond)
 	atMost(t, "bytes of requests", asked, 64<<10)
 	peer.tamper = nil
-	w.within(5*time.Second, "pulled", n.has(40_201))
+	w.within(5*time.Second, "pulled", n.has(45_001))
 }
 
 // The last node holds old claims that no peer will take, so each comparison that it makes is dear before it finds anything.
@@ -202,6 +202,24 @@ func TestASlowPeerIsLeftForAQuickerOne(t *testing.T) {
 	w.within(10*time.Second, "filled", n.has(claims))
 }
 
+// The claims are too few to be a backlog by their number. The first peer would take a minute.
+func TestASlowPullOfFewLargeClaimsIsLeftToo(t *testing.T) {
+	t.Parallel()
+	const claims = 3000
+	w := running(t, setup{nodes: 3})
+	n, slow, quick := w.all[2], w.all[0], w.all[1]
+	w.split(w.isolate([]*node{n}))
+	w.run(8 * time.Second)
+	w.padding = 4000
+	w.fill(quick, claims)
+	w.run(8 * time.Second)
+	slow.perBlock = 80 * time.Millisecond
+	w.split(func(from, to int) bool { return from+to == n.rank+quick.rank })
+	w.within(30*time.Second, "pulling", n.has(1))
+	w.heal()
+	w.within(20*time.Second, "filled", n.has(claims))
+}
+
 func TestPeersThatAreAllSlowAreSeldomChanged(t *testing.T) {
 	t.Parallel()
 	const claims = 30_000
@@ -247,13 +265,13 @@ func everyChildLeavesOut(t *testing.T, seed uint64, delay, perBlock time.Duratio
 	return root.blocksReceived - root.blocksInWaves - received
 }
 
-// passesNoBacklogOn has the root find 1,000 claims at a peer that it is level with, as after a short break.
-func (w *world) passesNoBacklogOn(t *testing.T, tamper func(wire.Message) wire.Message) {
+// passesNoBacklogOn has the root find so many claims at a peer that it is level with, as after a short break.
+func (w *world) passesNoBacklogOn(t *testing.T, claims int, tamper func(wire.Message) wire.Message) {
 	w.run(10 * time.Second)
 	root, peer := w.all[0], w.all[1]
-	blocks, streamed := w.keep(peer, 1000), 0
+	blocks, streamed := w.keep(peer, claims), 0
 	for _, n := range w.all[1:] {
-		n.lie(func(message wire.Message) wire.Message { return tamper(hideGaps(message)) })
+		n.lie(tamper)
 	}
 	root.tamper = func(message wire.Message) wire.Message {
 		if stream, is := message.(*wire.Stream); is {
@@ -269,14 +287,14 @@ func (w *world) passesNoBacklogOn(t *testing.T, tamper func(wire.Message) wire.M
 
 func TestPartOfAPeersBacklogIsNotPassedOn(t *testing.T) {
 	t.Parallel()
-	running(t, setup{nodes: 3}).passesNoBacklogOn(t, seemBusy)
+	running(t, setup{nodes: 3}).passesNoBacklogOn(t, 1000, func(message wire.Message) wire.Message { return seemBusy(hideGaps(message)) })
 }
 
 func TestABacklogThatAPeerHasJustFinishedIsNotPassedOn(t *testing.T) {
 	t.Parallel()
 	w := running(t, setup{nodes: 3})
 	w.after(9*time.Second, func() { w.all[1].input(w.all[1].machine.Released) })
-	w.passesNoBacklogOn(t, hideGaps)
+	w.passesNoBacklogOn(t, 1000, func(message wire.Message) wire.Message { return message })
 }
 
 func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
@@ -285,7 +303,7 @@ func TestANodeThatIsNotReadyPassesNoBacklogOn(t *testing.T) {
 		w := running(t, setup{nodes: 8})
 		each(w.all[3:], (*node).kill)
 		w.run(wait)
-		w.passesNoBacklogOn(t, hideGaps)
+		w.passesNoBacklogOn(t, 5000, hideGaps)
 	}
 }
 
@@ -360,7 +378,7 @@ func TestAPeerAtALaterCutIsNotSpared(t *testing.T) {
 	}
 	w.keep(n, 2000)
 	w.keep(peer, 1)
-	w.within(2*time.Second, "pulled", n.has(22_201))
+	w.within(2*time.Second, "pulled", n.has(27_001))
 }
 
 // The first backlog shows the hub that its store is slow.
