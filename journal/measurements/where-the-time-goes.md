@@ -86,7 +86,7 @@ Each machine was measured while idle. The median one checked a signature in 4.0 
 
 Three machines with 93 nodes, the first root among them, were killed for 12 s. **The lab did not collapse.** The other 907 stayed ready, and refused nothing for 40 s.
 The p99 until a claim counted, over the followed nodes, was 705 ms before, 691 meanwhile and 875 in the 30 s after the restart. On the worst node it was 1.5, 1.2 and 2.0 s, so the target of 600 ms is missed even before the kill.
-Half, 90% and all of the 93 were ready 6.3, 8.8 and 9.6 s after their restart. [The earlier kill](a-thousand-nodes.md) gave 34 s, but it met a burst, and this one did not.
+Half, 90% and all of the 93 were ready 6.3, 8.8 and 9.6 s after their restart. [The earlier kill](a-thousand-nodes.md) gave 34 s, but it met a burst, and this one did not. Over half of the cores were idle here, so this says nothing of a busier lab.
 
 **Later one machine fell behind, and stayed so until the load ended.** It had not been killed. It had the second root, and its host withheld 54% of its cores. 29 of its 32 nodes stopped being ready, and it gave all 797 of the run's 429s.
 Its median node ran 123 ms in a second, twice the lab's median leaf. That looks like [bug 8350](../bugs/8350-slow-jobs-still-make-more-pulls.md), but we did not count its pulls.
