@@ -1,6 +1,6 @@
 # The open bugs, and the leads that nobody has tried
 
-There are 100 open bugs, worst kind first, and 99 have a case in `test/open`. After them come tests that fail by chance, checks that are
+The open bugs come worst kind first, and most have a case in `test/open`. After them come tests that fail by chance, checks that are
 looser than a promise, and limits that break none.
 
 Numbers from 3000 were found by models that tested real processes, or read the code as they fixed it. The others, and those with a K, were gathered by
@@ -9,6 +9,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
 | Wrong answer | [8653](../bugs/8650-resolves-across-an-upgrade-and-equal-dates.md) | Past 4,096 dates in a finding, a resolve hides a regression that an agent's own clock dates among its older sightings. With fewer, it hides one that has the very date of a listed one. | [8653](../../test/open/8653-a-resolve-hides-a-regression-among-its-origins-own-dates.py) |
+| Wrong answer | 8501 | A new `watch --from now` whose node is down at its first start skips a bug that only backdated claims confirm meanwhile. | None |
 | Wrong answer | [389](../bugs/389-upgrade-splits-a-respelt-subject.md) | A finding that 0.2.0 stored with an id in mixed case after a wide mark, as in `png：Cve-2031-0042`, is not met by the same subject today. `explain` lists it as similar. | None |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
@@ -35,6 +36,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [7001](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md) | A chain of relays that crosses nodes, and waited through a split, is released one link at a time. 60 s after the heal, nine idle nodes held 6,142 of its 8,001 claims. | [7001](../../test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py) |
 | Hang or refusal | [7116](../bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md) | A node that refills behind a line of 1.2 Mbit/s stores little of what it receives: 1,644 claims for 10.5 MB after 75 s, where that line carries about 15,000. | [7116](../../test/open/long/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
+| Other | [7003b](../design/folding-a-large-finding.md#what-is-left) | A finding with ten million runs takes three minutes to read after a start, and six to resolve. Pages wait meanwhile. | None |
+| Other | [7004b](../design/sharing-a-chain.md#what-is-left) | A chain that gains a root with the same run at each link still costs its square. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
 | Other | [1030](../bugs/1030-no-policy-bounds-the-store.md), [1540](../bugs/1540-a-new-machine-escapes-reach.md) | `--total --reach` does not bound a store: retractions stay for good (2.5 times the total after 20 turnovers at 2%), so does a chain signed on refilling nodes, and a busy machine peaks at 1.46 times. | [1030](../../test/open/1030-retractions-outgrow-a-total.py) |
@@ -73,7 +76,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Limit | K18 | One enrolled node can confirm second copies that it does not keep, falsify `connected` and `ready`, and force a final drop as far as `--at-least` with no grace. | None |
 | Limit | K20 | Any one agent can resolve any finding, and so close it and its whole joined group for a pager with `--open`. The threat model does not list this. | None |
 | Limit | K22 | `withhold` erases nothing and cannot hide a subject, a reader can test a guess at withheld evidence or a hashed path, and a quiet lab keeps the bytes long after expiry. | None |
-| Limit | K23 | A proof still verifies after anyone who passes it on has taken out a retraction, void, revocation or earlier run, and then shows a higher count. | None |
 | Limit | K24 | A stolen authority key cannot be replaced, and a revocation does nothing on the far side of a split. | None |
 | Limit | K25 | Any process of the node's user that can reach its folder can supply signature tables under which any signature passes. | None |
 | Limit | K26 | Hearsay that is republished as an observation counts, and a node's owner can speak for all its agents. | None |
