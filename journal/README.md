@@ -289,6 +289,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [What the fixes of level 4 cost](measurements/what-the-fixes-of-level-4-cost.md)
 - [What the mesh costs with short waves, on 100 and 1,000 nodes](measurements/what-the-mesh-costs.md)
 - [What `verify` costs](measurements/what-verify-costs.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 
 ### Reviews and whole-lab checks
 
