@@ -107,9 +107,10 @@ func TestTheWrittenFormatGivesTheSameBlocks(t *testing.T) {
 	}
 	same(t, "one about another", blockOf(map[string]any{"kind": "observe", "subject": "libfoo", "verdict": "exploitable", "about": []string{root.ID}}),
 		s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: idBytes(t, root.ID)})))
+	origin := sha256.Sum256([]byte(a.name)) // a date in whole milliseconds is listed for its own origin
 	same(t, "a resolve", blockOf(map[string]any{"kind": "resolve", "finding": root.Finding, "body": "fixed"}), s.sign(clock+1, s.payload(map[int]any{
 		itemVersion: 8, itemKind: 5, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemBody: "fixed",
-		itemFixedAt: clock, itemSeen: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 4), clock), clock),
+		itemFixedAt: clock, itemSeen: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(origin[:4:4], clock), clock),
 	})))
 }
 
