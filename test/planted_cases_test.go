@@ -75,6 +75,18 @@ func (c rareCase) aRunAgainAfterItsResolve() {
 	c.run.Publish(c.node, c.agent, log)
 }
 
+// aRetractionInOneOfTwoJoinedFindings leaves a witness in the first, so their joined count is 1.
+func (c rareCase) aRetractionInOneOfTwoJoinedFindings() {
+	other := c
+	other.subject += "/other"
+	c.witness()
+	other.cite(httpapi.Retract, other.observe())
+	link := httpapi.Request{Kind: httpapi.Observe, Subject: c.subject, SameAs: other.subject}
+	for _, node := range []int{c.node, (c.node + 1) % len(c.run.Nodes)} {
+		c.run.Publish(node, c.agent, link)
+	}
+}
+
 func (c rareCase) witnessesAndARetractedKey() {
 	keyed := c.observation()
 	keyed.Run, keyed.Key = "import", "first"

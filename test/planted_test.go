@@ -56,6 +56,7 @@ var scenarios = map[string]func(*testing.T, lab.Plan) *recorded{
 	"many-falls": func(t *testing.T, plan lab.Plan) *recorded {
 		run := recordAt(t, lab.Up(t, plan), 1000)
 		run.play("old-run", rareCase.aRunAgainAfterItsResolve)
+		run.play("joined", rareCase.aRetractionInOneOfTwoJoinedFindings)
 		time.Sleep(12 * time.Second)
 		return run
 	},
