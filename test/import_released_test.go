@@ -68,6 +68,7 @@ func TestOneProcessCountsOnceBesideImportsOfTheLastRelease(t *testing.T) {
 		l.MustRun(agents[0].Client, "resolve", f.ID)
 	}
 	l.Binary = newer
+	awaitOneReleaseOnTheRoster(t, l)
 	l.Finalize(0)
 	countsOnce(level(t))
 

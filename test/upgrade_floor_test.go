@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tallowreach.example/echomem/test/httpapi"
@@ -39,6 +40,17 @@ func labBelowTheFloor(t *testing.T, madeBy, runBy string) (l *lab.Lab, finding s
 	finding = agentOf(t, l, 1, 0).publish(observation("libfoo")).Finding
 	l.AwaitAgreed(l.All()...)
 	return l, finding
+}
+
+// awaitOneReleaseOnTheRoster waits until the first node has each node's record of its new release, which can come after their claims.
+func awaitOneReleaseOnTheRoster(t *testing.T, l *lab.Lab) {
+	type member struct {
+		Level int `json:"feature_level"`
+	}
+	eventually(t, "every node's release on the roster", func() bool {
+		nodes := get[struct{ Nodes []member }](agentOf(t, l, 0, 0), "/v1/roster").Nodes
+		return !slices.ContainsFunc(nodes, func(n member) bool { return n != nodes[0] })
+	})
 }
 
 func TestALabBelowTheFloorIsUpgradedOnlyAsAWhole(t *testing.T) {
@@ -73,6 +85,7 @@ func TestALabBelowTheFloorIsUpgradedOnlyAsAWhole(t *testing.T) {
 			agentOf(t, l, 2, 0).publish(observation("libfoo"))
 			l.AwaitAgreed(l.All()...)
 			same(t, "the count", get[httpapi.Finding](agentOf(t, l, 0, 0), "/v1/findings/"+finding).Count, 3)
+			awaitOneReleaseOnTheRoster(t, l)
 			l.Finalize(0)
 			eventually(t, "the latest level", func() bool { return levelOf(agentOf(t, l, 2, 0)) == level(t) })
 		})
@@ -83,6 +96,7 @@ func TestALabBelowTheFloorIsUpgradedOnlyAsAWhole(t *testing.T) {
 func TestANodeThatMissedTheFinalizeStartsBesideTheLastRelease(t *testing.T) {
 	t.Parallel()
 	l, finding := labBelowTheFloor(t, lab.Level3Release, lab.LastRelease)
+	awaitOneReleaseOnTheRoster(t, l)
 	l.Stop(2)
 	l.Finalize(0)
 	l.Binary = lab.Binary(t)
