@@ -321,6 +321,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 ### Tests
 
 - [Failures on the way to level 4](measurements/failures-on-the-way-to-level-4.md)
+- [CI's failures on the way to level 5](measurements/failures-on-the-way-to-level-5.md)
 - [Fuzzing the decoders](measurements/fuzzing-the-decoders.md)
 - [The simulation on fresh seeds](measurements/the-simulation-on-fresh-seeds.md)
 - [The simulation, traced](measurements/the-simulation-traced.md)

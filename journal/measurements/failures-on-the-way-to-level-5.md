@@ -1,0 +1,30 @@
+# CI's failures on the way to level 5
+
+Eight streams of work were merged within ninety minutes, and the gate was rebuilt at the same time. These are the runs of the whole gate on the merged work. None passed.
+The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
+
+| Commit | Failure | Cause | Change |
+| --- | --- | --- | --- |
+| 48ae0039 | `go vet` for another system | A new test lacked its build tag. | Added. |
+| b8a840ba | Two switched rules, and six scenarios | They expired claims with one node of few away, which no longer happens. | Ten nodes, or `--now`. |
+| | Two tests of `./test` | One lacked `--one-site`. A status left out `stranded` when it was 0. | Fixed. |
+| | `TestAFetchEndsThePeersPullOnAnotherLink` | It never answered the offer of a dictionary, which a slow run brings. | Fixed in the test. |
+| | A drain, an orphan's 201, two watches, `TestClaimsReachEveryNode` | Starvation, at a load of 250 to 390. That is inferred, from thousands of timed-out calls. They passed later. | Less runs beside the labs. |
+| c5c7fe55 | mypy | Two modules had one name. | Renamed. |
+| 98aabb0 | `TestAvailability` | [The checker contradicted itself.](../bugs/8650-resolves-across-an-upgrade-and-equal-dates.md) | Fixed, and the same history then passed. |
+| | `TestTheWrittenFormatGivesTheSameBlocks` | It expected a coarse date to be listed for any origin. | It expects the origin's tag. |
+| | `TestExpiryThroughAllFaults`, as in every run that shared the machine, and on 4fc47e43 | A cut of 300,000 claims on 16 starved nodes took over the test's minute. | It runs last, almost alone. |
+| df86986 | `TestAWipedNodeIsReadyOnlyOnceItHoldsEverything`, with the race detector | A starved refill took 21 s, and fetched 1.6 times its bytes. That it asked several peers is inferred. So a slow node still does more work. | It runs when the machine is quiet. The product is unchanged. |
+| | A planted bug went unseen | The random load had no retraction in a joined finding. | A scripted case. |
+| 487c755 | `TestANodeThatMissedTheFinalizeStartsBesideTheLastRelease` | It finalized 0.1 s after the start, before a node's new record had come. | It waits for the roster. |
+
+The changes to tests from 98aabb0 on have had no independent review.
+
+## What was wrong with the plan
+
+- **Idle priority does not make work free.** The gate's design ran all lanes at once, with the simulation and the storage tests at idle priority. The host does not see priorities: with every core busy, it took time from the labs too.
+- **So the lanes mostly take turns, and the gate misses its 15 minutes.** It needs about 23,000 s of CPU. At 487c755 lint took 3 minutes, the packages and planted bugs 9, and the real processes 7. The background lane had not ended by then, and the long test waits for it.
+- **The next gain** is to give the background lane every core once the labs have ended.
+- **A failure of lint stops the run,** and two such runs were taken for running ones. That cost 17 minutes.
+
+Topic: Tests
