@@ -26,7 +26,13 @@ func (c *claim) leadAndTied() (lead, tied string) {
 // needs returns the names that must be unused for a root to be fresh.
 func (t ties) needs(root *claim) []string {
 	lead, _ := root.leadAndTied()
-	return slices.DeleteFunc(distinct([]string{lead, root.request.Run, t[root.request.Run]}), func(name string) bool { return name == "" })
+	var names []string
+	for _, name := range [...]string{lead, root.request.Run, t[root.request.Run]} {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // used returns the names that a root uses.

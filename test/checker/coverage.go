@@ -91,7 +91,7 @@ func (v view) covers(c *claim) bool {
 // blame names the promise that an answer broke, given a test of whether it fits a view. It is
 // Covers if the answer would have been right but for what its headers say.
 func (v view) blame(otherwise Promise, fits func(view) bool) Promise {
-	v.covered = 0
+	v.covered, v.memo = 0, nil
 	if fits(v) {
 		return Covers
 	}

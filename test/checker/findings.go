@@ -36,6 +36,7 @@ func (k *checker) judgeFinding(v view, shown httpapi.Finding) {
 		}
 		return
 	}
+	v.memo = newMemo()
 	k.judgeFindingID(v, f, shown.ID)
 	k.judgeNumber(v, f, "count", shown.Count, view.countOf)
 	k.judgeNumber(v, f, "cited", shown.Cited, view.cited)

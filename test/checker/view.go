@@ -14,6 +14,8 @@ type view struct {
 	covered history.Time
 	// alsoHeld, if set, picks claims that the node is taken to hold, whatever else is known.
 	alsoHeld func(*claim) bool
+	// memo, if set, keeps what standing has worked out. A view that differs needs its own.
+	memo *memo
 }
 
 // final is the view of any node once the audit is over.

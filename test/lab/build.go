@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,6 +34,7 @@ func Main(m *testing.M) {
 		}
 		defer func() { _ = os.RemoveAll(dir) }()
 	}
+	debug.SetGCPercent(300) // or collecting takes a third of a check's time
 	m.Run()
 }
 
