@@ -1,6 +1,6 @@
 # CI's failures on the way to level 5
 
-Eight streams of work were merged within ninety minutes, and the gate was rebuilt at the same time. These are the runs of the whole gate on the merged work. None passed.
+Eight streams of work were merged within ninety minutes, and the gate was rebuilt at the same time. These are the runs of the whole gate on the merged work that failed.
 The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 
 | Commit | Failure | Cause | Change |
@@ -17,6 +17,8 @@ The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 | df86986 | `TestAWipedNodeIsReadyOnlyOnceItHoldsEverything`, with the race detector | A starved refill took 21 s, and fetched 1.6 times its bytes. That it asked several peers is inferred. So a slow node still does more work. | It runs when the machine is quiet. The product is unchanged. |
 | | A planted bug went unseen | The random load had no retraction in a joined finding. | A scripted case. |
 | 487c755 | `TestANodeThatMissedTheFinalizeStartsBesideTheLastRelease` | It finalized 0.1 s after the start, before a node's new record had come. | It waits for the roster. |
+| 7bbf6ad | Seven planted cases | Sixteen labs ran beside the simulations, with over 200 busy threads and half of the cores' time withheld. A cut of 9,000 claims took 9 s, and watches were still sending when their drain ended. | The labs run after the rest, eight at once. The checker takes under half of the CPU that it did (114 s to 50 on one history). |
+| 42ac052 | `TestWatchesThatAreFarBehindShareRecentWorkAndForgetTheRest` | It wanted two watches to take equal steps, but a step also ends after 2 s. At idle priority one did. With steps of 1 ms it fails every time. | It compares all their events, and passes with steps of 1 ms. Storage's tests no longer have idle priority. |
 
 The changes to tests from 98aabb0 on have had no independent review.
 
@@ -24,7 +26,7 @@ The changes to tests from 98aabb0 on have had no independent review.
 
 - **Idle priority does not make work free.** The gate's design ran all lanes at once, with the simulation and the storage tests at idle priority. The host does not see priorities: with every core busy, it took time from the labs too.
 - **So the lanes mostly take turns, and the gate misses its 15 minutes.** It needs about 23,000 s of CPU. At 487c755 lint took 3 minutes, the packages and planted bugs 9, and the real processes 7. The background lane had not ended by then, and the long test waits for it.
-- **The next gain** is to give the background lane every core once the labs have ended.
+- **The long test feeds on slowness.** Its load goes on while its faults wait, so a slow machine has more claims to cut, audit and check. On 8501bcb9 it passed in 2,115 s on a machine that was mostly full, against about 600 on a quiet one.
 - **A failure of lint stops the run,** and two such runs were taken for running ones. That cost 17 minutes.
 
 Topic: Tests
