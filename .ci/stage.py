@@ -20,11 +20,10 @@ SLOWEST = 5
 
 
 def pressure() -> str:
-    """Says how short of processors the machine is. The kernel's share also counts work at idle priority."""
-    threads = subprocess.check_output(["ps", "-eLo", "state=,cls="], text=True).splitlines()
-    runnable = sum(thread.split() == ["R", "TS"] for thread in threads)
+    """Says how short of processors the machine is."""
+    runnable = subprocess.check_output(["ps", "-eLo", "state="], text=True).count("R")
     waiting = subprocess.getoutput("head -1 /proc/pressure/cpu")
-    return f"CPU pressure: {runnable} busy threads above idle priority, {os.cpu_count()} cores; {waiting}\n"
+    return f"CPU pressure: {runnable} busy threads, {os.cpu_count()} cores; {waiting}\n"
 
 
 class Stage:
