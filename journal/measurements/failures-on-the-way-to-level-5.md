@@ -20,6 +20,8 @@ The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 | 7bbf6ad | Seven planted cases | Sixteen labs ran beside the simulations, with over 200 busy threads and half of the cores' time withheld. A cut of 9,000 claims took 9 s, and watches were still sending when their drain ended. | The labs run after the rest, eight at once. The checker takes under half of the CPU that it did (114 s to 50 on one history). |
 | 42ac052 | `TestWatchesThatAreFarBehindShareRecentWorkAndForgetTheRest` | It wanted two watches to take equal steps, but a step also ends after 2 s. At idle priority one did. With steps of 1 ms it fails every time. | It compares all their events, and passes with steps of 1 ms. Storage's tests no longer have idle priority. |
 | 1d3d22f | `TestAFetchEndsThePeersPullOnAnotherLink`, with the race detector | It ran beside the long test's start, with 40% of the cores' time withheld, and its link was closed about 20 s into a transfer of 26 MB. By reading, the node pulls on that link too, the test never answers, and such a pull is ended after 20 s. So the dictionary may not have been the cause of its earlier failure. | That stage runs alone. The test is unchanged. |
+| | `TestClaimsReachEveryNode` and `TestAWipedNodeIsReadyOnlyOnceItHoldsEverything`, in the same stage | No second copy within 30 s. Starvation is inferred. | The same. |
+| | One of ten parts of storage's race tests had not ended after 37 minutes | Dealing by name had put the longest tests together. | Seventeen parts. |
 
 The changes to tests from 98aabb0 on have had no independent review.
 
