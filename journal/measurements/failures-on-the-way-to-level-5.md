@@ -22,6 +22,7 @@ The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 | 1d3d22f | `TestAFetchEndsThePeersPullOnAnotherLink`, with the race detector | It ran beside the long test's start, with 40% of the cores' time withheld, and its link was closed about 20 s into a transfer of 26 MB. By reading, the node pulls on that link too, the test never answers, and such a pull is ended after 20 s. So the dictionary may not have been the cause of its earlier failure. | That stage runs alone. The test is unchanged. |
 | | `TestClaimsReachEveryNode` and `TestAWipedNodeIsReadyOnlyOnceItHoldsEverything`, in the same stage | No second copy within 30 s. Starvation is inferred. | The same. |
 | | One of ten parts of storage's race tests had not ended after 37 minutes | Dealing by name had put the longest tests together. | Seventeen parts. |
+| ec4cf1e | `TestClaimsReachEveryNode`, with the race detector, on a machine that was 70% idle | So starvation was a wrong guess. Alone it took 27 s, with 244 s of CPU in the kernel, and 25 s on 4fc47e43. The detector maps fresh shadow pages for each allocation over 64 KiB. Each is read and then written, and that second fault interrupts every other core, which is slow on a virtual machine. | `GORACE=clear_shadow_mmap_threshold` makes it clear them in place. The test then took 3.3 s, with 3 s in the kernel. |
 
 The changes to tests from 98aabb0 on have had no independent review.
 
