@@ -20,6 +20,7 @@ type Problem struct {
 	Field   string      `json:"field,omitempty"`
 	Missing []string    `json:"missing,omitempty" doc:"With a 409, the ids that the node lacks."`
 	Reason  string      `json:"reason,omitempty" doc:"With a 503, why the node cannot answer."`
+	CatchUp *CatchUp    `json:"catch_up,omitempty" doc:"How far a refill or a rebuild has got, while there is one."`
 	// Progress is from 0 to 1.
 	Progress float64 `json:"progress,omitzero" doc:"With in-progress, about what share of the dry run is done."`
 	// View is what the refusal covers, which matters for a 404. It is nil if no node answered.

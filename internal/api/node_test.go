@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/progress"
 	"tallowreach.example/echomem/internal/release"
 )
 
@@ -166,7 +167,7 @@ func TestUnroutedRequests(t *testing.T) {
 	equal(t, "the coverage of a redirect", unclean.Header().Get(client.ConnectedHeader), "2/3")
 
 	down := httptest.NewRecorder()
-	Unavailable("the store is being reopened", 3).ServeHTTP(down, httptest.NewRequest(http.MethodGet, "/v1/status", nil))
+	Unavailable("the store is being reopened", 3, progress.Report{}).ServeHTTP(down, httptest.NewRequest(http.MethodGet, "/v1/status", nil))
 	wantProblem(t, replyOf(down.Result()), 503, "")
 }
 

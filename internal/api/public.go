@@ -28,7 +28,7 @@ func (s *server) routePublic() {
 		if err := s.Store.Unwritable(); err != nil && !errors.Is(err, store.ErrFull) {
 			return err
 		}
-		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: whyNoReads(c.peers)})
+		return c.reply(http.StatusOK, client.Health{State: stateOf(c.peers), Reason: whyNoReads(c.peers), CatchUp: catchUpOf(client.Refill, c.peers.Refill)})
 	})
 
 	public("get-readiness", "/readyz", "Say whether the node answers reads", jsonOf[client.Health](s), func(c *call) error {

@@ -101,7 +101,7 @@ func (l *Log) Settle(serial uint64) error {
 func (l *Log) with(fill func(add func(Span)) error, note []byte) (*dropped, error) {
 	old := l.dropped.Load()
 	all, err := gatherSpans(old.spans, fill)
-	if err != nil || all.bytesIn(everywhere) == old.bytesIn(everywhere) {
+	if err != nil || all.BytesIn(everywhere) == old.BytesIn(everywhere) {
 		return &dropped{serial: old.serial, note: note, end: old.end, spans: old.spans}, err
 	}
 	_, end := l.tailAndEnd()

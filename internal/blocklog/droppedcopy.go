@@ -156,7 +156,7 @@ func (l *Log) forgetSpentDrops() error {
 	l.dropping.Lock()
 	defer l.dropping.Unlock()
 	d := l.dropped.Load()
-	if d.serial == 0 || len(d.note) > 0 || slices.ContainsFunc(l.segments(), func(s *segment) bool { return d.bytesIn(s.Span) > 0 }) {
+	if d.serial == 0 || len(d.note) > 0 || slices.ContainsFunc(l.segments(), func(s *segment) bool { return d.BytesIn(s.Span) > 0 }) {
 		return nil
 	} else if err := errors.Join(l.removeDurably(droppedCopyName), l.removeDurably(droppedName)); err != nil {
 		return err

@@ -12,16 +12,17 @@ func (l *Log) Flushed() Extent {
 	if all := l.segments(); len(all) > 0 {
 		r.From = all[0].From
 	}
-	if bytes := l.bytesIn(r); bytes > 0 {
+	if bytes := l.BytesIn(r); bytes > 0 {
 		return Extent{r, bytes}
 	}
 	return Extent{}
 }
 
 // Holds reports whether the files still have every byte of an extent. That is for a log which drops no records.
-func (l *Log) Holds(e Extent) bool { return l.bytesIn(e.Span) >= e.Bytes }
+func (l *Log) Holds(e Extent) bool { return l.BytesIn(e.Span) >= e.Bytes }
 
-func (l *Log) bytesIn(r Span) (bytes int64) {
+// BytesIn returns how much of a span the files have, as if nothing were packed.
+func (l *Log) BytesIn(r Span) (bytes int64) {
 	for _, s := range l.segments() {
 		if !s.leaving.Load() {
 			bytes += max(0, int64(min(r.To, s.From+Position(s.size.Load())))-int64(max(r.From, s.From)))

@@ -66,7 +66,7 @@ func (l *Log) Reclaim(ctx context.Context, sound func(Record) bool) error {
 var errUnsettled = fmt.Errorf("%w: replacing a file of the log", ErrSync)
 
 func (l *Log) livePlain(s *segment) int64 {
-	return max(s.plainSize()-l.dropped.Load().bytesIn(s.Span), 0)
+	return max(s.plainSize()-l.dropped.Load().BytesIn(s.Span), 0)
 }
 
 // live returns about the room that a copy of a file's survivors would take.
@@ -78,7 +78,7 @@ func (l *Log) mostWasteful(except map[*segment]bool) (worst *segment) {
 		if l.awaitsMender(s) {
 			continue
 		}
-		dead := float64(l.dropped.Load().bytesIn(s.Span))
+		dead := float64(l.dropped.Load().BytesIn(s.Span))
 		share := dead / float64(max(s.plainSize(), 1))
 		waste, size = waste+dead, size+float64(s.plainSize())
 		if share > worstShare && !except[s] {

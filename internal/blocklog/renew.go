@@ -110,7 +110,7 @@ func (l *Log) retire(ctx context.Context, ids []pack.DictionaryID) error {
 }
 
 func (l *Log) hasSample() bool {
-	return l.PlainBytes()-l.dropped.Load().bytesIn(everywhere) >= leastSample
+	return l.PlainBytes()-l.dropped.Load().BytesIn(everywhere) >= leastSample
 }
 
 func packedShare(d *pack.Dictionary, blocks []claim.Block) float64 {

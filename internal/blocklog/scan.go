@@ -44,7 +44,7 @@ func (l *Log) watched(s *segment, within Span, gap func(Gap) error) *segment {
 			return nil
 		}
 		s.damaged.Store(true)
-		if l.dropped.Load().bytesIn(shared) == int64(shared.To-shared.From) {
+		if l.dropped.Load().BytesIn(shared) == int64(shared.To-shared.From) {
 			return nil
 		}
 		g, err := l.readGap(view, span, from, to)

@@ -87,7 +87,7 @@ func (all spans) within(r Span) iter.Seq[Span] {
 	}
 }
 
-func (all spans) bytesIn(r Span) (n int64) {
+func (all spans) BytesIn(r Span) (n int64) {
 	for i, end := all.around(r); i < end; i++ {
 		if all[i].From >= r.From && all[i].To <= r.To {
 			n += all[i].bytes

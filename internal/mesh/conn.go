@@ -158,14 +158,14 @@ func handshake(ctx context.Context, secure *tls.Conn) error {
 	return err
 }
 
-// progress reports reads that bring less than was asked for, at most once in progressEvery.
-type progress struct {
+// arrival reports reads that bring less than was asked for, at most once in progressEvery.
+type arrival struct {
 	io.Reader
 	report   func()
 	reported time.Time
 }
 
-func (p *progress) Read(b []byte) (int, error) {
+func (p *arrival) Read(b []byte) (int, error) {
 	n, err := p.Reader.Read(b)
 	if err == nil && n < len(b) && time.Since(p.reported) >= progressEvery {
 		p.reported = time.Now()
@@ -179,7 +179,7 @@ func (m *Mesh) read(c *conn) {
 	defer c.close()
 	context.AfterFunc(c.ctx, func() { _ = c.socket.Close() })
 	var frame *shared
-	from := &progress{Reader: c.tls, report: func() { m.input(func(now time.Duration) { m.machine.Arriving(now, c.id) }) }}
+	from := &arrival{Reader: c.tls, report: func() { m.input(func(now time.Duration) { m.machine.Arriving(now, c.id) }) }}
 	room := func(size int) []byte {
 		frame = share(borrow(size))
 		return (*frame.buffer)[:size]

@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/internal/api"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/progress"
 )
 
 // gatePatience lets a request wait for a store that is about to open.
@@ -20,14 +21,15 @@ type gate struct {
 }
 
 type gateState struct {
-	api    http.Handler // nil while shut
-	reason string
-	opened chan struct{} // closed when the gate next opens
+	api     http.Handler // nil while shut
+	reason  string
+	rebuild progress.Report
+	opened  chan struct{} // closed when the gate next opens
 }
 
 func newGate(registry *identity.Registry) *gate {
 	g := &gate{registry: registry}
-	g.shut("the node is opening its store, which takes long only when it must rebuild the indexes")
+	g.shut("the node is opening its store")
 	return g
 }
 
@@ -38,6 +40,13 @@ func (g *gate) shut(reason string) {
 		opened = state.opened
 	}
 	g.state.Store(&gateState{reason: reason, opened: opened})
+}
+
+// rebuilding notes how far the store has got with its log, while the gate is shut.
+func (g *gate) rebuilding(r progress.Report) {
+	state := *g.state.Load()
+	state.rebuild = r
+	g.state.Store(&state)
 }
 
 func (g *gate) open(handler http.Handler) { close(g.state.Swap(&gateState{api: handler}).opened) }
@@ -56,5 +65,5 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		state.api.ServeHTTP(w, r)
 		return
 	}
-	api.Unavailable(state.reason, len(g.registry.View().Permanent())).ServeHTTP(w, r)
+	api.Unavailable(state.reason, len(g.registry.View().Permanent()), state.rebuild).ServeHTTP(w, r)
 }

@@ -77,6 +77,17 @@ func (p *Pull) Left() (ids int) {
 	return ids
 }
 
+// Lacking is Left for a report of progress. No count of the peer's is bounded in it.
+func (p *Pull) Lacking() (ids uint64) {
+	for _, t := range p.tasks {
+		ids += uint64(len(t.missing))
+		if t.op != 0 && t.theirs > t.ours {
+			ids += t.theirs - t.ours
+		}
+	}
+	return ids
+}
+
 // Surplus returns about how many ids this node holds and the peer lacks, in the spans that are yet to be compared.
 // Each adds to the cost of the pull, and nothing to what it finds.
 func (p *Pull) Surplus() (ids int) {

@@ -126,5 +126,6 @@ func (d *dials) warning(t *links.Table) string {
 	if len(silent) == 0 {
 		return ""
 	}
-	return "this node is catching up, and these addresses do not answer: " + some(silent, 5, ", ")
+	return "this node is catching up, and these addresses do not answer: " + some(silent, 5, ", ") +
+		"; bring them back, or `echomem retire` any that is gone for good"
 }
