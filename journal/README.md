@@ -27,6 +27,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Following every claim](design/following-every-claim.md)
+- [How far a refill has got](design/how-far-a-refill-has-got.md)
 - [The operator says what the sites are, and when a lab begins](design/the-operator-says-the-sites.md)
 
 ### Claims and records
