@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store"
 )
 
 // parentIn returns the parent for a resolve that names only a finding. A retry gets the same, whatever has come since.
@@ -32,22 +33,37 @@ func (s *sealer) listSightings(p *Outcome, r *Draft) error {
 	if s.Registry.View().Level() < Version8Level {
 		return nil
 	}
+	c, err := agree(s, p.ID, func() (claim.Claim, error) { return s.listed(p, r) })
+	if err == nil {
+		p.block, p.ID, err = claim.Seal(c, nil)
+	}
+	return err
+}
+
+// listed returns a resolve with its FixedAt and its Seen.
+func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	c, _, err := claim.Decode(p.block.Payload)
 	if err != nil {
-		return err
+		return c, err
+	}
+	// One that waits for its parent is in no finding yet, and so lists only that parent. An earlier attempt may have.
+	waiting := c
+	if err := s.fillResolve(&waiting, claim.FindingID{}, p, r.Dated); err != nil {
+		return c, err
+	}
+	held, err := s.Store.Held([]claim.ID{waiting.ID(), c.Parents[0]})
+	if err != nil || held[0] != 0 || held[1] == store.Pending {
+		return waiting, err
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
 	if err != nil {
-		return err
+		return c, err
 	}
 	repeats, err := s.repeatResolve(&c, parent.Finding)
 	if !repeats && err == nil {
 		err = s.fillResolve(&c, parent.Finding, p, r.Dated)
 	}
-	if err == nil {
-		p.block, p.ID, err = claim.Seal(c, nil)
-	}
-	return err
+	return c, err
 }
 
 // repeatResolve makes c a held resolve that differs from it only in what the node fills in, if there is one.

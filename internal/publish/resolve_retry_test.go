@@ -35,3 +35,50 @@ func TestARetriedBatchMakesOneResolve(t *testing.T) {
 		t.Errorf("the resolve gave %v, %v, and then %v, %v", first.ID, first.Err, again.ID, again.Err)
 	}
 }
+
+// A node that wakes from a pause has several attempts of a request waiting, and catches up while it seals them.
+func TestOverlappingAttemptsMakeOneResolve(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		observe := func(at uint64) claim.ID {
+			return send(n.t, n.Publisher, n.bob, Draft{Claim: claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v", At: at}})[0].ID
+		}
+		resolve := Draft{Claim: claim.Claim{Kind: claim.Resolve, At: 6, Parents: []claim.ID{observe(3)}}, Dated: true, Now: time.Now()}
+		var second *Outcome
+		first, err := n.Publish(n.t.Context(), Request{
+			Agent: n.ann, Drafts: func(seal func(Draft) error) error { return seal(resolve) },
+			Charge: func(int) error {
+				observe(4)
+				second = send(n.t, n.Publisher, n.ann, resolve)[0]
+				return nil
+			},
+		})
+		if err != nil || first[0].Err != nil || second.Err != nil || first[0].ID != second.ID {
+			n.t.Errorf("the attempts gave %+v and %+v, %v", first[0], second, err)
+		}
+	})
+}
+
+// A retry can know the finding of a resolve that is still pending: here, from an earlier item of its batch.
+func TestARetryKeepsTheListOfAPendingResolve(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		batch := func(drafts ...Draft) *Outcome {
+			return sendBatch(n.t, n.Publisher, n.ann, false, drafts)[len(drafts)-1]
+		}
+		observe := func(at uint64) {
+			batch(Draft{Claim: claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v", At: at}})
+		}
+		observe(2)
+		absent := []claim.ID{claim.MakeID(1, [32]byte{1})}
+		derive := Draft{Claim: claim.Claim{Kind: claim.Derive, Subject: "s", Verdict: "v", Parents: absent, At: 5}, Dated: true}
+		resolveAt := func(at uint64) Draft {
+			return Draft{Claim: claim.Claim{Kind: claim.Resolve, At: at, Parents: []claim.ID{batch(derive).ID}}, Dated: true}
+		}
+		alone, batched := batch(resolveAt(6)), batch(derive, resolveAt(7))
+		observe(3)
+		for _, first := range []*Outcome{alone, batched} {
+			if again := batch(derive, resolveAt(first.at)); !first.Pending || again.Err != nil || first.ID != again.ID {
+				n.t.Errorf("the resolve dated %d gave %v, and then %v, %v", first.at, first.ID, again.ID, again.Err)
+			}
+		}
+	})
+}
