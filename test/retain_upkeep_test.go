@@ -45,7 +45,7 @@ func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
 		const kept = 300
 		l.Administer(0, "retain", "--claims", "300", "--step", "1s", "--dry-run", "--stale")
 		l.Retain(history.Policy{Claims: kept, Step: time.Second}, 0)
-		eventually(t, "room on every node", func() bool { return l.Status(0).Claims < 2*kept })
+		eventually(t, "the drop", func() bool { return l.Status(0).Claims < 2*kept })
 		l.AwaitAgreed(l.All()...)
 		for node := range l.Nodes {
 			a := agentOf(t, l, node, 0)
@@ -55,8 +55,10 @@ func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
 				}
 			}
 		}
-		for node := range l.Nodes {
-			agentOf(t, l, node, 0).observeMany("after", 10)
+		for node := range l.Nodes { // each takes its room back after its drop
+			a := agentOf(t, l, node, 0)
+			eventually(t, "room", func() bool { return get[object](a, "/v1/status")["disk_full"] == false })
+			a.observeMany("after", 10)
 		}
 		l.Stop(0)
 		l.Verify(0)
