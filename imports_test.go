@@ -18,7 +18,7 @@ const module = "tallowreach.example/echomem/"
 // folder, imports only from earlier layers.
 var layers = [][]string{
 	{"internal/backoff", "internal/cache", "internal/logqueue"},
-	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/hugepages", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
+	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/hugepages", "internal/pattern", "internal/pause", "internal/release", "internal/severity", "internal/terminal"},
 	{"internal/pack"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},
 	{"internal/counting", "internal/sigtables", "internal/manifest"},

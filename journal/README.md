@@ -105,6 +105,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [What makes two crashes one finding](design/sanitizer-logs.md) (superseded)
 - [What makes two SARIF results one finding](design/sarif-identity.md)
 - [Sharing out verifications](design/sharing-out-verifications.md)
+- [The gravest work first](design/the-gravest-work-first.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md) (superseded)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
 

@@ -16,8 +16,8 @@ func newNextCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "next",
 		Short: "Get a finding to verify",
-		Long: "Get an open finding that has too few witnesses, and on whose subject you have given no verdict.\n" +
-			"Other agents that ask get other findings. Publish what you see, even if it is that you could not reproduce it:\n" +
+		Long: "Get the most severe open finding that has too few witnesses, and on whose subject you have given no verdict.\n" +
+			"Other agents that ask get other findings. Publish what you see, even if it is the verdict not-reproduced:\n" +
 			"until then, or until --patience has passed, you get the same finding again.",
 		Example: "  echomem next --verdict reported --prefix libpng/\n  echomem next --want 3 --patience 1h --json",
 		Args:    arguments(0, 0),
@@ -27,6 +27,7 @@ func newNextCommand() *cobra.Command {
 	flags.StringVar(&query.Prefix, "prefix", "", "only subjects that start with this")
 	flags.StringVar(&query.Verdict, "verdict", "", "only this verdict")
 	flags.IntVar(&query.Want, "want", 2, "how many witnesses a finding needs")
+	flags.IntVar(&query.GiveUp, "give-up", 3, "leave out a finding that so many agents have failed to reproduce")
 	flags.IntVar(&query.Limit, "limit", 1, "how many you will verify before you ask again")
 	lengthFlag(cmd, "patience", &query.Patience, "how long one verification may take before another agent is offered the finding")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("prefix", completeSubjects))
@@ -34,6 +35,8 @@ func newNextCommand() *cobra.Command {
 		switch {
 		case query.Want < 2:
 			return errors.New("--want must be at least 2")
+		case query.GiveUp < 1:
+			return errors.New("--give-up must be at least 1")
 		case query.Limit < 1:
 			return errors.New("--limit must be at least 1")
 		case query.Patience == 0: // which the client would take for the default

@@ -361,17 +361,27 @@ class Client:
         prefix: str | None = None,
         verdict: str | None = None,
         want: int | None = None,
+        give_up: int | None = None,
         limit: int | None = None,
         patience: float | timedelta | None = None,
     ) -> Work:
         """Get open findings with under `want` witnesses (2), on whose subjects this agent gave no verdict.
 
+        The most severe come first, and none that `give_up` agents (3) have failed to reproduce.
         Other agents get other findings. This one gets the same `limit` (1) again until it has
         published a verdict, or `patience` has run out: the seconds that one verification may take (600).
         """
         seconds = patience.total_seconds() if isinstance(patience, timedelta) else patience
         length = None if seconds is None else f"{seconds:f}s"
-        work = self._read("/v1/next", prefix=prefix, verdict=verdict, want=want, limit=limit, patience=length)
+        work = self._read(
+            "/v1/next",
+            prefix=prefix,
+            verdict=verdict,
+            want=want,
+            give_up=give_up,
+            limit=limit,
+            patience=length,
+        )
         return parse(Work, work | {"findings": [work | finding for finding in work["findings"]]})
 
     def feed(self, last_event_id: str | None = None) -> Stream[FeedEvent]:

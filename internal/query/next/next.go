@@ -20,6 +20,8 @@ import (
 type Filter struct {
 	Prefix, Verdict string
 	Want            int
+	// GiveUp, if not 0, leaves out a finding that so many agents have failed to reproduce.
+	GiveUp int
 }
 
 // Request is an agent's call for work.
@@ -55,6 +57,7 @@ type Dealer struct {
 	// turn guards the rest.
 	turn     *semaphore.Weighted
 	backlogs map[Filter]*backlog
+	ratings  ratings
 	heard    map[string]*heard
 }
 
@@ -66,7 +69,7 @@ func New(queries *query.Queries, node string) *Dealer {
 // Notice returns what the other nodes should know. It is empty while nobody asks or works, and does not block.
 func (d *Dealer) Notice(now time.Time) string { return d.own.notice(now.UnixMicro()).encode() }
 
-// Deal returns the findings that an agent should verify. Those that are still left to it come first, so a repeat is safe.
+// Deal returns the findings that an agent should verify, the most severe first. But those that are still left to it come first, so a repeat is safe.
 func (d *Dealer) Deal(ctx context.Context, r Request) (Work, error) {
 	s := newSearch(d, r)
 	s.askingSince = d.own.noteInterest(s.interest, s.now)
@@ -115,7 +118,7 @@ func (d *Dealer) backlogOf(v *query.View, f Filter, now time.Time) (*backlog, er
 	d.forgetBacklogs(now)
 	b := d.backlogs[f]
 	if b == nil {
-		b = &backlog{want: f.Want, wording: query.NewWording("", f.Prefix, f.Verdict, false), candidates: map[uint64]*candidate{}}
+		b = &backlog{want: f.Want, giveUp: f.GiveUp, wording: query.NewWording("", f.Prefix, f.Verdict, false), candidates: map[uint64]*candidate{}}
 		b.restart(v)
 		d.backlogs[f] = b
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/severity"
 )
 
 const (
@@ -17,12 +18,14 @@ const (
 	// Having met mostDeferred that are not its to take at once, a search looks no further.
 	mostDeferred = 4096
 	mostWaiting  = 50
+	// After so many rounds of rating, a search makes do with what has been rated, and leaves older findings to later calls.
+	mostRatingRounds = 16
 	// noticeTime is about how long a notice takes. After each headStart, twice as many nodes may take a finding.
 	noticeTime = 1500 * time.Millisecond
 	headStart  = 2 * noticeTime
 )
 
-// search is one Request on its way down a backlog, newest first. Times are in µs.
+// search is one Request on its way down a backlog: the most severe first, and the newest first within a level. Times are in µs.
 type search struct {
 	Request
 	Work
@@ -32,12 +35,15 @@ type search struct {
 	now, patience int64
 	askingSince   int64
 
-	reached  uint64 // the last finding that it has passed
-	given    map[uint64]bool
-	bytes    int // of those
-	deferred []option
-	left     []*candidate // to others
-	done     bool
+	rounds, ratingRounds int
+	ratedAll, metWork    bool
+	level                severity.Level
+	reached              uint64 // the last finding of that level that it has passed
+	given                map[uint64]bool
+	bytes                int // of those
+	deferred             []option
+	left                 []*candidate // to others
+	done                 bool
 
 	// These are of the round in hand.
 	view    *query.View
@@ -68,7 +74,7 @@ func (a option) compare(b option) int {
 func newSearch(d *Dealer, r Request) *search {
 	return &search{
 		Request: r, dealer: d, agent: hashOf(r.Agent), interest: interestOf(r.Filter), now: r.Now.UnixMicro(), patience: r.Patience.Microseconds(),
-		reached: math.MaxUint64, given: map[uint64]bool{},
+		level: severity.Critical, reached: math.MaxUint64, given: map[uint64]bool{},
 	}
 }
 
@@ -82,21 +88,27 @@ func (s *search) round(v *query.View) (err error) {
 	}
 	own := s.dealer.own.all()
 	s.learn(own)
-	first := s.reached == math.MaxUint64
-	if first {
+	if s.rounds++; s.rounds == 1 {
 		err = s.repeat(own)
 	}
 	s.done = s.full()
 	if err != nil || s.done {
 		return err
 	}
+	if s.ratingRounds < mostRatingRounds {
+		if s.ratedAll, err = s.backlog.rate(v, &s.dealer.ratings); !s.ratedAll {
+			s.ratingRounds++
+			return err
+		}
+	}
 	options, ended, err := s.gather()
 	if err != nil {
 		return err
 	}
-	if first && ended && len(options) > 0 {
+	if !s.metWork && ended && len(options) > 0 {
 		s.Pause = s.pause(own)
 	}
+	s.metWork = s.metWork || len(options) > 0
 	if s.Pause > 0 {
 		s.done = true
 		return nil
@@ -123,13 +135,28 @@ func (s *search) take(options []option, ended bool) (err error) {
 			s.deferred = append(s.deferred, o)
 		}
 	}
-	s.done = ended || s.full() || len(s.deferred) >= mostDeferred
-	if err != nil || !s.done || s.full() {
-		return err
+	soon := false
+	if settles := ended || len(s.deferred) >= mostDeferred; settles && err == nil {
+		soon, err = s.takeDeferred()
 	}
-	soon, err := s.takeDeferred()
-	s.done = ended || s.full() || soon
+	s.done = s.full() || soon && !ended
+	if ended && !s.done {
+		s.descend()
+	}
 	return err
+}
+
+// descend goes on to the next level. Past the last it is done, or starts again if there is more to rate.
+func (s *search) descend() {
+	s.reached = math.MaxUint64
+	switch {
+	case s.level > severity.Note:
+		s.level--
+	case s.ratedAll:
+		s.done = true
+	default:
+		s.level, s.ratingRounds, s.left = severity.Critical, 0, nil
+	}
 }
 
 // learn gathers what this node and the others have offered.
@@ -175,13 +202,16 @@ func (s *search) holds(o *offer) bool {
 	return o.holds(s.now, s.patience, s.backlog.agent(o.Agent).spokeAt)
 }
 
-// gather returns a round's options, and whether the backlog has ended.
+// gather returns a round's options, and whether their level has ended.
 func (s *search) gather() (options []option, ended bool, err error) {
+	for s.level > severity.Note && s.backlog.rated[s.level].Len() == 0 && len(s.deferred) == 0 {
+		s.descend()
+	}
 	judged := &s.backlog.agent(s.agent).judged
 	for passed := 0; passed < passedInRound && len(options) < rankedInRound; passed++ {
 		var found bool
-		if s.reached, found, err = s.backlog.below(s.view, s.reached); !found {
-			return options, true, err
+		if s.reached, found = s.backlog.rated[s.level].Prev(s.reached); !found {
+			return options, true, nil
 		} else if judged.Contains(s.reached) || s.given[s.reached] {
 			continue
 		}
@@ -277,10 +307,10 @@ func (s *search) workersOn(c *candidate) (workers, here int, err error) {
 // countWaiting counts some of those left to others that the agent could take.
 func (s *search) countWaiting() error {
 	for i := 0; i < len(s.left) && s.Waiting < mostWaiting; i++ {
-		judged, err := s.backlog.judged(s.view, s.left[i], s.agent)
+		spared, err := s.backlog.spared(s.view, s.left[i], s.agent)
 		if err != nil {
 			return err
-		} else if !judged {
+		} else if !spared {
 			s.Waiting++
 			s.left[i].noteWait(s.agent, s.now)
 		}
@@ -299,8 +329,8 @@ func (s *search) takeDeferred() (soon bool, err error) {
 		if free && s.isDue(o) {
 			err = s.offer(o.candidate)
 		} else if free {
-			var judged bool
-			if judged, err = s.backlog.judged(s.view, o.candidate, s.agent); !judged {
+			var spared bool
+			if spared, err = s.backlog.spared(s.view, o.candidate, s.agent); !spared {
 				o.passedAt, s.left, soon = cmp.Or(o.passedAt, s.now), append(s.left, o.candidate), true
 			}
 		}
@@ -330,9 +360,9 @@ func (s *search) offer(c *candidate) error {
 	return err
 }
 
-// give adds a candidate to the answer, unless the agent has a verdict on its subject.
+// give adds a candidate to the answer, unless the agent is spared it.
 func (s *search) give(c *candidate) (given bool, err error) {
-	if judged, err := s.backlog.judged(s.view, c, s.agent); judged || err != nil {
+	if spared, err := s.backlog.spared(s.view, c, s.agent); spared || err != nil {
 		return false, err
 	}
 	stage, err := s.view.Latest(c.finding)

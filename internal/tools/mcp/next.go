@@ -11,7 +11,7 @@ import (
 	"tallowreach.example/echomem/internal/terminal"
 )
 
-const nextDescription = `Get a finding to verify: an open one that has too few witnesses, and on whose subject you have given no verdict. Other agents that ask get other findings.
+const nextDescription = `Get a finding to verify: the most severe open one that has too few witnesses, and on whose subject you have given no verdict. Other agents that ask get other findings.
 Read it with explain, and test it yourself. Then observe what you saw, with a verdict such as not-reproduced if that is so: until then you get the same finding again.`
 
 // maxWork is so few that all of them always fit in an answer. One that was left out would be kept from other agents for nothing.
@@ -21,6 +21,7 @@ type nextInput struct {
 	Prefix   string `json:"prefix,omitempty" jsonschema:"The exact beginning of a subject."`
 	Verdict  string `json:"verdict,omitempty" jsonschema:"Only findings with this verdict."`
 	Want     int    `json:"want,omitempty" jsonschema:"How many witnesses a finding needs: 2 by default."`
+	GiveUp   int    `json:"give_up,omitempty" jsonschema:"Skip what so many failed to reproduce: 3 by default."`
 	Limit    int    `json:"limit,omitempty" jsonschema:"How many you will verify before you ask again: 1 by default, 20 at most."`
 	Patience string `json:"patience,omitempty" jsonschema:"How long one verification may take before another agent is offered the finding, such as 2h: 10m by default."`
 	staleInput
@@ -40,7 +41,7 @@ type task struct {
 }
 
 func (s *server) next(ctx context.Context, in nextInput) (nextAnswer, error) {
-	query := client.NextQuery{Prefix: in.Prefix, Verdict: in.Verdict, Want: in.Want, Limit: min(in.Limit, maxWork)}
+	query := client.NextQuery{Prefix: in.Prefix, Verdict: in.Verdict, Want: in.Want, GiveUp: in.GiveUp, Limit: min(in.Limit, maxWork)}
 	if in.Patience != "" {
 		patience, err := pasted.Duration(in.Patience)
 		if err != nil {

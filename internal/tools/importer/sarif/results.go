@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/severity"
 )
 
 // Options are what a user adds to a report. Each wins over what the report says.
@@ -37,13 +38,15 @@ const (
 
 // A Result is one result of a report. With Skip or Err set, only Where counts.
 type Result struct {
-	Where   string // such as runs[0].results[3]
-	Subject string // the project, tool, rule and place
-	Body    string // with secrets masked
-	Run     string
-	Places  []Place
-	Skip    Skip
-	Err     error
+	Where    string // such as runs[0].results[3]
+	Subject  string // the project, tool, rule and place
+	Body     string // with secrets masked
+	Tool     string
+	Severity severity.Level
+	Run      string
+	Places   []Place
+	Skip     Skip
+	Err      error
 	// FormerSubject is another under which a lab may hold the result, if there is one. It may show a secret.
 	FormerSubject string
 
@@ -252,6 +255,7 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 			return first, errRepeating
 		}
 	}
+	out.Tool, out.Severity = r.tool, res.severity(rule)
 	out.Body = r.body(message, res, rule, first.path, aboutSecret)
 	return first, err
 }

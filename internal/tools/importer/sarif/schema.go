@@ -60,15 +60,16 @@ type component struct {
 }
 
 type rule struct {
-	ID               string                   `json:"id"`
-	GUID             string                   `json:"guid"`
-	Name             string                   `json:"name"`
-	ShortDescription messageString            `json:"shortDescription"`
-	FullDescription  messageString            `json:"fullDescription"`
-	Properties       map[string]any           `json:"properties"`
-	MessageStrings   map[string]messageString `json:"messageStrings"`
-	Help             messageString            `json:"help"`
-	Relationships    []struct {
+	ID                   string                   `json:"id"`
+	GUID                 string                   `json:"guid"`
+	Name                 string                   `json:"name"`
+	ShortDescription     messageString            `json:"shortDescription"`
+	FullDescription      messageString            `json:"fullDescription"`
+	Properties           map[string]any           `json:"properties"`
+	MessageStrings       map[string]messageString `json:"messageStrings"`
+	DefaultConfiguration any                      `json:"defaultConfiguration"`
+	Help                 messageString            `json:"help"`
+	Relationships        []struct {
 		Target struct {
 			ID any `json:"id"`
 		} `json:"target"`
@@ -90,6 +91,8 @@ type result struct {
 		ToolComponent reference `json:"toolComponent"`
 	} `json:"rule"`
 	Kind          string `json:"kind"`
+	Level         any    `json:"level"`
+	Properties    rated  `json:"properties"`
 	BaselineState string `json:"baselineState"`
 	Suppressions  []struct {
 		Status string `json:"status"`
