@@ -37,6 +37,7 @@ var (
 	agents      = flag.Int("agents", 4000, "agents on each node")
 	large       = flag.Bool("large", false, "add bodies and evidence, for about 700 bytes a claim")
 	summaries   = flag.Int("summaries", 1, "derivations with 32 to 255 parents in 10,000 claims")
+	reach       = flag.Float64("reach", 0, "cite no claim that is over so many millions of claims old, so that a policy may drop those")
 	cores       = flag.Int("cores", 8, "cores for the store; GOMAXPROCS limits the signing")
 	batch       = flag.Int("batch", traffic.WaveSize, "claims in each call of Ingest; a live wave has about 200")
 	sweep       = flag.Int("sweep", 0, "MiB of other memory to touch between calls, as a busy machine does; its time is not counted")
@@ -75,7 +76,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	a, err := newAuthor(l, traffic.Archive{Seed: *seed, Agents: len(l.keyFiles), Large: *large, Summaries: *summaries, Kept: kept()}, ids)
+	a, err := newAuthor(l, traffic.Archive{Seed: *seed, Agents: len(l.keyFiles), Large: *large, Summaries: *summaries, Kept: cmp.Or(kept(), int(*reach*1e6))}, ids)
 	for _, upTo := range stages {
 		if err == nil && upTo >= ids.claims() {
 			err = runStage(l, a, upTo, upTo == slices.Max(stages))

@@ -1,5 +1,10 @@
 package counting
 
+import (
+	"maps"
+	"slices"
+)
+
 // A link says that two subjects are one bug. Subjects that holding links connect are a group, and the group's findings
 // with one verdict are evaluated as one. An origin or a run then counts once, and the latest resolve is that of them all.
 // Only what withdraws a claim stays within its own finding, which Claim.Member tells.
@@ -49,4 +54,12 @@ func (r *Evaluation) barsOf(i int32) *bars {
 		r.memberBars[key] = &bars{None, None}
 	}
 	return r.memberBars[key]
+}
+
+// AppendHolders appends the seqs of the claims by which a link holds, if it does.
+func (r *Evaluation) AppendHolders(seqs []uint64, order Order) []uint64 {
+	if !r.Holds() {
+		return seqs
+	}
+	return slices.AppendSeq(slices.AppendSeq(seqs, maps.Values(r.Witnesses())), maps.Values(r.Curators(order)))
 }

@@ -14,6 +14,8 @@ import (
 type Linking interface {
 	// EachBackedLink calls fn for every link that may hold, until it returns false.
 	EachBackedLink(fn func(tally.Link) bool) error
+	// LinkWitnesses returns the claims by which a link holds, if it does. The caller must not change them.
+	LinkWitnesses(link uint64) ([]uint64, error)
 	// EachAbout calls fn for the findings of a subject that are no links, until it returns false.
 	EachAbout(subject string, fn func(finding uint64) bool) error
 	// TopicOfRow returns that of a claim's subject.
@@ -131,17 +133,8 @@ func (m *Marking) doomedWitnesses(claims Claims, link uint64) (seqs []uint64, er
 	if !m.mayLose(link) {
 		return nil, nil
 	}
-	err = claims.Evaluate(link, func(r *counting.Evaluation, facts counting.Facts) {
-		if !r.Holds() {
-			return
-		}
-		for _, witnesses := range []map[uint32]uint64{r.Witnesses(), r.Curators(facts.Order)} {
-			for _, seq := range witnesses {
-				seqs = append(seqs, seq)
-			}
-		}
-	})
-	return slices.DeleteFunc(seqs, func(seq uint64) bool { return !m.Doomed.Contains(seq) }), err
+	seqs, err = claims.LinkWitnesses(link)
+	return slices.DeleteFunc(slices.Clone(seqs), func(seq uint64) bool { return !m.Doomed.Contains(seq) }), err
 }
 
 func (m *Marking) subjectStays(claims Claims, subject string) (stays bool, err error) {

@@ -19,15 +19,22 @@ func (m *Marking) findingsAtRisk(ctx context.Context, claims Claims) (*seqset.Se
 	if m.atRisk != nil {
 		return m.atRisk, nil
 	}
-	findings := m.far.losing.Clone()
+	_, err := m.Losing(ctx, claims)
+	return m.atRisk, err
+}
+
+// Losing returns the findings that have a doomed claim now. From then on, new records have only those judged again.
+func (m *Marking) Losing(ctx context.Context, claims Claims) (*seqset.Set, error) {
+	losing, atRisk := new(seqset.Set), m.far.losing.Clone()
 	err := each(ctx, func(fn func(*tally.Row) bool) error { return claims.EachRowIn(m.Doomed, fn) }, func(c *tally.Row) error {
-		findings.Add(c.Finding)
+		losing.Add(c.Finding)
+		atRisk.Add(c.Finding)
 		return nil
 	})
 	if err == nil {
-		m.atRisk = findings
+		m.atRisk = atRisk
 	}
-	return findings, err
+	return losing, err
 }
 
 // mayLose is true of every finding with a doomed claim.

@@ -22,6 +22,11 @@ func (j judged) Evaluate(finding uint64, fn func(*counting.Evaluation, counting.
 	return j.disk.Evaluate(finding, fn)
 }
 
+func (j judged) LinkWitnesses(link uint64) ([]uint64, error) {
+	j.findings[link] = true
+	return j.disk.LinkWitnesses(link)
+}
+
 // Or else voids that come often enough would keep a large store from ever dropping.
 func TestNewRecordsCostNothingForFindingsThatStayWhole(t *testing.T) {
 	again := 0
