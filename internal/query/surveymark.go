@@ -21,8 +21,8 @@ func (s *Survey) Mark() SurveyMark {
 	return SurveyMark{s.v.Head.Claims, s.v.Dropped, s.v.Index.Name(), records}
 }
 
-// EachChanged calls fn, perhaps several times, for each finding that an earlier snapshot had, and whose steps or their statuses may
-// differ now. It cannot tell, and returns false, after a drop or a rebuild, or while an enrolment's record is missing.
+// EachChanged calls fn, perhaps several times, for each finding that an earlier snapshot had, and in which other claims
+// may stand now. It cannot tell, and returns false, after a drop or a rebuild, or while an enrolment's record is missing.
 func (s *Survey) EachChanged(ctx context.Context, since SurveyMark, fn func(finding uint64)) (known bool, err error) {
 	v, now := s.v, s.Mark()
 	records, ok := v.RecordsMark(since.records.Withdrawals)
