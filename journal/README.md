@@ -321,6 +321,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ### Tests
 
+- [A first try whose code was lost](measurements/a-first-try-whose-code-was-lost.md)
 - [Failures on the way to level 4](measurements/failures-on-the-way-to-level-4.md)
 - [CI's failures on the way to level 5](measurements/failures-on-the-way-to-level-5.md)
 - [Fuzzing the decoders](measurements/fuzzing-the-decoders.md)
@@ -1377,6 +1378,10 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 - [8800 to 8803. What a test of late nodes found](bugs/8800-what-a-test-of-late-nodes-found.md)
+
+### Counting
+
+- [Two attempts of a resolve made two claims](bugs/9500-two-attempts-of-a-resolve-made-two-claims.md)
 
 ### Importers, agents and the page
 

@@ -23,6 +23,9 @@ The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 | | `TestClaimsReachEveryNode` and `TestAWipedNodeIsReadyOnlyOnceItHoldsEverything`, in the same stage | No second copy within 30 s. Starvation is inferred. | The same. |
 | | One of ten parts of storage's race tests had not ended after 37 minutes | Dealing by name had put the longest tests together. | Seventeen parts. |
 | ec4cf1e | `TestClaimsReachEveryNode`, with the race detector, on a machine that was 70% idle | So starvation was a wrong guess. Alone it took 27 s, with 244 s of CPU in the kernel, and 25 s on 4fc47e43. The detector maps fresh shadow pages for each allocation over 64 KiB. Each is read and then written, and that second fault interrupts every other core, which is slow on a virtual machine. | `GORACE=clear_shadow_mmap_threshold` makes it clear them in place. The test then took 3.3 s, with 3 s in the kernel. |
+| c19e5e6 | `TestExpiryThroughCrashes` | [Two attempts of a resolve made two claims.](../bugs/9500-two-attempts-of-a-resolve-made-two-claims.md) The same commit had passed once. | Fixed. |
+| | `TestAPolicyRescuesALabWhoseDisksAreAllFull` | It failed in 3 runs of 30, each with a 507 just after the drop. It waited for one node's drop, and a node takes its room back after that. | It waits until each node's status says that it has room, and then still wants the first publish to succeed. |
+| | `TestExpiryThroughAllFaults` | CI's output was not kept. On 22 shared cores it failed again, since a cut of 400,000 pinned claims took up to 47 s. | |
 
 The changes to tests from 98aabb0 on have had no independent review.
 
