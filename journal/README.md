@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records [a design decision](#design), [a measurement](#measurements) or [a bug](#bugs): the problem, the options with their numbers, and the wrong guesses.
+Each entry records [a design decision](#design), [a measurement](#measurements) or [a bug](bugs.md): the problem, the options with their numbers, and the wrong guesses.
 It tells of the code as it was then. One that a later entry reverses is marked as superseded. [docs/](../README.md#documentation) describes the product as it is,
 and [the known issues](../docs/known-issues.md) list the bugs that are open.
 

@@ -40,3 +40,5 @@ Nothing unless the disk is full and a drop's room is still owed. A store that ca
 - The second failed with the fix too. It left 50 KB free with the reserve gone, and a kept file takes 8 bytes more for each record than the
   segment did, so moving 6,000 survivors in pieces used up the room. A store whose whole reserve is taken by another program needs room from its operator.
 - Keeping the probe away for the whole of a reclaim was rejected: a large store would take no claims for minutes after its first file was freed.
+
+Topic: Expiry

@@ -21,3 +21,5 @@ My first guess, from reading, was a fault of the product: that the first 4,096 c
 ## Fix
 
 The test takes its first reading once the peer has had a second of nothing but heartbeats. Its limit, workload and pause are as they were, and it passed 64 runs of 64. The product is unchanged, so there is no cost.
+
+Topic: The mesh

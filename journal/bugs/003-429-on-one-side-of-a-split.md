@@ -9,3 +9,5 @@ We tried to bring it back on 8ea00bc, and could not: 36 runs with over 180 threa
 `TestACallerThatWaitsForEachAnswerIsOnlySlowed` never finishes its batches, and fails at the test's time limit.
 
 A caller that has waited 6 s is still refused, so a stall of that length on the side's other node would give a 429.
+
+Topic: The mesh

@@ -33,3 +33,5 @@ The cost is more markings on a node that is catching up, while another that is b
 ## What is left
 
 Ready nodes may still judge a late claim differently: see [166](166-a-late-old-claim-goes-and-returns.md).
+
+Topic: Expiry

@@ -52,3 +52,5 @@ The wait doubled, up to 64 graces, with each cut that went ahead without a node 
 But with one node of four that could not mark at all, the others came to hold 30,126 claims in 20 minutes, under a policy that keeps 100. One sick machine would fill every disk, so it was not kept.
 
 Left to try: have the slow node set its old claims aside and refill, which needs no marking of them.
+
+Topic: Expiry

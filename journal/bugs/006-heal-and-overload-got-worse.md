@@ -15,3 +15,5 @@ With [the smaller window](../design/the-size-of-the-window.md), the case stored 
 
 With [cheaper refusals](../design/cheap-refusals.md), five runs stored 4,200 to 4,700 against 7,800 to 9,000. We guessed that the old release only acknowledged more than it spread, but its median node held 95 to 97% of them, and all were ready.
 So it really does carry a claim for about 26 µs a node there, against our 46, with every cost included. Our profile of such a load is flat: storing takes 30%, calls 20%, and the protocol with its sockets 23%. The old release was not profiled. The heal cost 2.3 s against 2.0, in one run. It stays open.
+
+Topic: The mesh

@@ -23,3 +23,5 @@ The error that the rule can add is one round trip, at most 4 s, and only towards
 
 `TestDelaysThatAddUpOverHopsAreNoWrongClock` makes each hop towards one leaf take 2.8 s, with right clocks and then with the leaf's uplinks a year ahead. Before the fix the leaf dated claims 5.6 s early in both.
 Applying the rule to the sender's reading alone passes both. It is applied to the others too, for two wrong clocks in a row, which no test reaches: the trees of 30 nodes are too shallow.
+
+Topic: Clocks

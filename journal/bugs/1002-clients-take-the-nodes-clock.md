@@ -20,3 +20,5 @@ The time is still pinned before the first attempt, so retries name one claim. Th
 **Tests.** `TestEveryWayToPublishTakesTheNodesClock` found all four ways 4 s ahead without it. Python has `test_a_claim_is_dated_by_the_nodes_clock`.
 
 **What is left.** A program that sends its own `default_at` is believed. So is one that is behind a proxy which hides `/healthz`, or on a node of an earlier release.
+
+Topic: The API, clients and the page

@@ -23,3 +23,5 @@ The webhook of `TestTheOperationsGuide` now redirects its second post. With the 
 The guide gives 65 for 413 and 422 alone. A 400 or a 403 is more often a wrong address or token, which would set every page aside.
 The state keeps the last 1,000 such events, and the log names them all. The file's version is unchanged, since the field is only an addition.
 An event that was set aside counts as reported, so its finding's fall is still sent. `watch-set-aside.txtar` is the test.
+
+Topic: Watches and the pager

@@ -41,3 +41,5 @@ finding went from 92 to 250 µs, and a page of the newest from 0.9 to 1.0 ms. At
 they do not. Nothing is cached: a retraction in any other finding could change the answer.
 
 The oracle checks it in every seeded history, and `grounds.txtar` in each command.
+
+Topic: Counting

@@ -11,3 +11,5 @@
 - The parent may prove to be in another finding, where a retry would see no reason for the move. So the node remembers that requests of that age may have followed something that is gone.
 
 **Tests.** `TestARetractionOfAnUnknownParentKeepsItsPlace` and `TestAClaimThatFollowedAGuessKeepsItsID`. It works below feature level 3 too.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that tested splits. On a node that was catching up, a batch of 
 **Fix.** That refusal stays with its item, still as a 503. The test is `TestAnUnknownFindingRefusesOneItemOnANodeThatIsCatchingUp`.
 
 **Left as it was.** A node that is refilling still refuses a whole batch that may be a retry. Storing the rest could put a retraction ahead of the statement that it was to follow.
+
+Topic: The API, clients and the page

@@ -9,3 +9,5 @@ A node whose key has ended now refuses to drain. It says to copy the new bundle 
 Letting an ended key hand over was considered and rejected. A holder pulls from the node that it relieves, so the old key would need the whole protocol, and a key is often replaced because it may have leaked. The claims are signed by agents, not by the node, so the new key hands them over just as well.
 
 `TestAReplacedNodeDoesNotDrain` printed "it drained to []: <nil>" without the fix. In the reported case the first drain now exits 3. The fix costs nothing.
+
+Topic: The mesh

@@ -12,3 +12,5 @@ It now compares the tab's token with the one that it read with, whenever it is s
 ignored warnings, and lagged the banner's "4 of 5" by up to 10 s. Reading the status in the same call would cure only the last.
 The sentence now needs a roster without warnings, and one rule of the style sheet hides it while any banner shows, so the two cannot disagree for a moment.
 `TestThePageCallsEveryNodeWellOnlyIfNothingSaysOtherwise` has the four cases.
+
+Topic: The API, clients and the page

@@ -42,3 +42,5 @@ With the seeds that gave 20 and 9 repeats, two labs gave none. Timing does not r
 A claim still shows again if its id has been sieved: it comes back many cuts later, or was an early one in a drop of over a third of the store.
 
 **What it would have hidden.** The history checker finds needless returns by their repeats in a feed. So the fault tests of expiry run a build whose feeds still show them, and one runs both builds.
+
+Topic: Watches and the pager

@@ -81,3 +81,5 @@ The case is `test/open/long/1013-a-crowd-of-watches-stays-behind.py`. At cd7f4c3
 With ten watches it was 0.4 s late. No fix has been tried.
 
 A first draft of the case opened all the watches as one agent, and never saw them all begin. It now spreads them over 20 agents, and checks each reply.
+
+Topic: Watches and the pager

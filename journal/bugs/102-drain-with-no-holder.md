@@ -15,3 +15,5 @@ A drain now needs at least one holder, and the command names them. With nobody t
 Exit 1 was considered for the last two, since trying again does not help. But 3 is the documented code for "not drained", and scripts already keep the disk on it.
 
 `TestADrainWithNobodyToAskFails` printed "a lab of one drained to []: <nil>" without the fix. `drain.txtar` checks the command. The cost is that a lab's last node can never be drained, which is the truth.
+
+Topic: The mesh

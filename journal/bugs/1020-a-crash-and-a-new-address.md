@@ -21,3 +21,5 @@ Two simpler ways were turned down. Making the place a hash of mount and inode wo
 
 A crash, then a reboot or a new machine, then a new address, while the old one stays silent. An image of that disk, started while the original runs on behind a cut, looks the same to every node, and must not be covered.
 A DNS name in `peer` avoids it. A virtual machine that is cloned with its memory keeps boot, mount and inode, so its twin is caught only once the two hear of each other, as before.
+
+Topic: The mesh

@@ -28,3 +28,5 @@ A site that is cut off sees just what it would if the others were down. So any r
 To outlast any minority, each 201 would have to wait for a majority's flushes, and an even split would give none.
 
 Fixed: [a lab must now say what its sites are](../design/the-operator-says-the-sites.md).
+
+Topic: The mesh

@@ -24,3 +24,5 @@ Drains of one node now take turns, since they share that state. The pause betwee
 Without the fix, `TestNodesThatAreDrainedTogetherLoseNothing` printed "3 of 3 drained, with no other node running", and `TestADrainedNodeHoldsForNoOtherUntilItIsKept` named drained nodes as holders.
 
 The cost is one flag in a frame, and that a script which drains every node in turn, wiping none, now waits at the last. `TestExpiryThroughDamagedLogs` was such a script. It now restarts the nodes that it keeps.
+
+Topic: The mesh

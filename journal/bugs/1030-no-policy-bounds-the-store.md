@@ -8,3 +8,5 @@ Found by a model. The default policy kept half to four fifths of old claims for 
 
 **Still open.** Retractions stay for good. Once one had gone with its claim, a lab in which that line was withdrawn and one which never saw it would hold the same claims, and importing it again must count only in the second.
 So no store is both bounded and proof against that. Nothing was built.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model. 4 KiB of zeros in a file of the log or of the index took the s
 **Fixed for the index,** which [mends itself from parity](../design/mending-the-index.md). `TestABadPageInEveryFileOfTheIndexCostsNoRebuild` fails on the old code.
 
 **Fixed for the log,** which is [mended from peers](../design/mending-the-log.md): `TestABadPageOfTheLogIsMendedWhileTheNodeServes`.
+
+Topic: The store

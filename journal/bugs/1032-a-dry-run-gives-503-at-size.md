@@ -14,3 +14,5 @@ The same call joins the job. An answer is given once, so a later call is never s
 | Estimate from a sample | What stays depends on chains of ancestors, which a sample misses. |
 
 `TestADryRunOutlivesItsCallAndTheSameCallJoinsIt` holds it. On a busy machine a real node with 6 million claims took 11 s, and 14 s with a total, in calls of 2 s each. We did not run it at 150 million.
+
+Topic: The store

@@ -19,3 +19,5 @@ the case for this bug relied on, and so might an operator.
 A recent bundle avoids that. Later, [views came to share](../design/views-that-share.md) what a change leaves alone.
 
 `TestAChangeDoesNotRewriteYearsOfEnrolments` cuts the power at each step of both kinds of save.
+
+Topic: The store

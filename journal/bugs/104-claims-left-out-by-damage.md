@@ -15,3 +15,5 @@ The store now makes an empty file, `left-out`, before its index passes over such
 A record from before the horizon is tried but not waited for. A rebuild can meet expired claims whose parents have gone, and they would block every drain.
 
 Without the fix, `TestADrainCoversWhatDamageLeftOutOfTheIndex` printed "the peer holds 11 of 101 claims". A sound store pays one failed `open` at each start.
+
+Topic: The mesh

@@ -25,3 +25,5 @@ A URI of several kilobytes can be cut even when its own claim is explained.
 
 **Tests.** `TestMCPSuitsStrictHosts` and `TestMCPAnswersAreShortAndLeadToTheRest` failed before. The second checks that the pages give each finding,
 witness and piece of evidence once, and the whole body.
+
+Topic: The API, clients and the page

@@ -15,3 +15,5 @@ The 38 logs of the tests give the same subjects and runs as before. Of 23 varian
 **Tests.** `TestATextSaysWhoFreedTheMemoryAndLeavesOutStartUp` and `attach.txtar`.
 
 **Cost.** A log of 20,000 reports, 23 MB, took 2.2 to 2.5 s of CPU on a busy machine, and takes 2.5 to 2.6 s. Parsing the later stacks of every repeat, and not only of the first, took 3.4 s.
+
+Topic: Importing

@@ -12,3 +12,5 @@ the response. The pauses between retries wait on the same event. The reader gets
 
 **Cost.** A closed stream stays closed: to go on, open another with its `last_event_id`. A reader that is in the middle of a TCP or TLS
 handshake has no socket to shut down yet, and ends when that does or times out. `close` does not wait for it.
+
+Topic: The API, clients and the page

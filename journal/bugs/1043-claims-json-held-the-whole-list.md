@@ -10,3 +10,5 @@ A warehouse should use [`claims --follow`](../design/following-every-claim.md).
 **Test.** `TestClaimsPrintsEachPageBeforeItHasTheNext` holds the second page back until the first is printed. It timed out before.
 
 **Cost.** If a later page fails, the line is left unfinished, and the exit code says so. The table still holds all its claims.
+
+Topic: The API, clients and the page

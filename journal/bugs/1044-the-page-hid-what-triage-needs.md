@@ -27,3 +27,5 @@ and the index is unchanged. To match part of a verdict, its text would have to b
 bracket or comma needs the Verdict filter. The search was not timed again.
 
 **Small means narrow or low.** With the banners folded, a phone on its side still gave them 32%, since the smaller type went by width alone. Smaller type left just over 25%, so there the button stands beside the banner.
+
+Topic: The API, clients and the page

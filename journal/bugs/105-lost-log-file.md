@@ -11,3 +11,5 @@ falls short of its [receipt](301-a-store-knows-what-it-has-lost.md), which also 
 **Test.** `TestAStoreKnowsWhatItHasLost`: a middle file gone, cut by a byte, and gone with the index. It uses the receipt, so it cannot run on the code before.
 
 **Cost.** At each start, one record and up to 28 rows of the index are read for each file of the log. That was not timed on a large, cold store.
+
+Topic: The store

@@ -17,3 +17,5 @@ Without the fix, `TestAReplacedNodeIsToldAndKeepsItsClaimsForItsNewKey` never sa
 [161](161-revoked-node-keeps-acknowledging.md) has since moved the telling into the handshake, for both kinds of key, and removed the frame.
 
 The cost was one kind of frame, and that the holder of a superseded key learns one record, with its successor's public key and address. What the node acknowledges before it can reach a peer stays on its disk for the new key to hand over.
+
+Topic: Running a lab

@@ -7,3 +7,5 @@ A handover gave its peers mere copies, and those go with the horizon.
 The work on cuts mended it: in a drain the holder *adopts* the node's own pending claims, and keeps them as if they had been published there. The reported case now finds the claim on two other hosts, and all three claims are accepted after the heal. `TestDrainHandsOverAnOldPendingClaim` and `TestADrainedPendingClaimOutlivesCuts` cover it, and the second fails with adoption switched off.
 
 The cost is a flag in the Confirm, and that an adopted claim whose parent never comes stays until it is purged.
+
+Topic: Expiry

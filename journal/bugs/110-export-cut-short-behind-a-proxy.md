@@ -32,3 +32,5 @@ fails at the end of a reply that has any other number of lines, or no such heade
 
 One header. A new client refuses to export from a node of 0.2.0, since it cannot tell whether that reply is whole; use that release's own program. A program that
 reads `/v1/blocks` by itself through such a proxy must count the lines.
+
+Topic: Backups and exports

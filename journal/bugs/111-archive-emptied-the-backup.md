@@ -33,3 +33,5 @@ Without the fix it printed "archive lab.jsonl.gz succeeded" and "changed lab.jso
 ## Cost
 
 The guide needs bash, and a backup takes twice its room while it is made.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ it holds as the export begins, and fails as soon as fewer of them are left than 
 
 `TestAnExportThatExpiryOvertakesIsWholeOrFails` covers it; we did not run it against the old code. The first script for the bug now exits with 1 after 2,761 of 30,000 claims, and says that claims expired.
 The failure is told by breaking the connection, which a proxy could hide until [110](110-export-cut-short-behind-a-proxy.md) was fixed. The cost is that such an export must be run again.
+
+Topic: Backups and exports

@@ -10,3 +10,5 @@ Without the room that the window lends to a main sender (`unused` in `flow/room.
 [Serving agents in turn](../design/serving-agents-in-turn.md) has what was tried. The case is in `test/open/long`.
 
 [Cheaper and earlier refusals](../design/cheap-refusals.md) closed most of the gap, and that entry gives the limit. Removing `unused` made no clear difference after them.
+
+Topic: The mesh

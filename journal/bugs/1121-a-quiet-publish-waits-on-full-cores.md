@@ -5,3 +5,5 @@ This is what is left of 1014. With one core for each node and a flood of single 
 
 Beside a flood of batches it was 250 to 570 ms or more, since each step waited behind all that the window had let in. [A smaller window](../design/short-queues-in-a-flood.md) brought that to 105 to 227 ms,
 and `TestAFloodOfAFastLabLeavesShortQueues` guards it. [Serving agents in turn](../design/serving-agents-in-turn.md#what-gained-nothing) has four earlier tries that gained little or nothing.
+
+Topic: The mesh

@@ -33,3 +33,5 @@ Without the fix, `TestThePolicyIsRestoredAfterTheClaims` printed "the node got [
 ## Cost
 
 A new lab's disk must hold the whole export, which the old one did. Under a live policy, a restore that an ordinary cut falls into fails though it may have lost nothing.
+
+Topic: Backups and exports

@@ -15,3 +15,5 @@ Only the authority can put the keys in order, and `restore` does not have it.
 
 Without the fix, `TestARestoreThatWouldEndTheNewLabsKeysChangesNothing` printed "the restore gave <nil>" and "the new lab's token gets 401". The cost is one read of the node's records.
 If the old lab's records are dated in the future, the new one must be founded on a clock that is as far ahead.
+
+Topic: Backups and exports

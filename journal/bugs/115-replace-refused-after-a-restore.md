@@ -8,3 +8,5 @@ An enrolment wants a ready node so as not to call a name free that is in use. Wi
 The command [warns](214-authority-commands-hid-a-split.md) that the node sees only part of the lab. If the node has missed a revocation of the name, [the revocation wins](215-what-escapes-a-revocation.md).
 
 Without the fix, `TestTheMachinesOfALostLabCanBeReplaced` failed with "n0000 is still catching up (it is up to date with 1 of 3 nodes". The cost: a node that has not heard that an agent is read-only cannot keep it so.
+
+Topic: Backups and exports

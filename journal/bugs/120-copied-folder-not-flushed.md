@@ -8,3 +8,5 @@
 read-only key is flushed too. `syncfs` was rejected, since it waits for every other program's writes.
 
 **Test.** `TestAFolderThatWasJustCopiedSurvivesAPowerCut`, on ext4, printed "no answer to /v1/claims/...". **Cost:** a flush of each of those files at each start.
+
+Topic: The store

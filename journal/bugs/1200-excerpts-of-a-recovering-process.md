@@ -53,3 +53,5 @@ At a fixed address, or with ThreadSanitizer, which prints none, two excerpts of 
 Each report is then a run. The remedy is one `--run` for all the parts, or to import the whole log first. `import-excerpts.txtar` holds both.
 
 Giving a fatal report its process as well was weighed again. Two machines that resume one snapshot would then count 1 for their two crashes. 
+
+Topic: Importing

@@ -5,3 +5,5 @@
 **Fix.** It came with 0.3.0's other work. `disk.SyncAll` writes a file over itself when its flush fails, and `Open` treats the error as any lost flush: the store is opened again before it acknowledges anything.
 
 **Test.** `TestAFlushThatFailsAtOpeningIsMadeGood`. The case that showed the bug, which makes the system call fail, now holds. **Cost:** none on a sound disk.
+
+Topic: The store

@@ -8,3 +8,5 @@
 [can no longer write](123-verify-changed-the-store.md).
 
 **Test.** `TestAFolderStaysTakenWithoutItsLockFile` printed "verify gave <nil>". **Cost:** one descriptor.
+
+Topic: The store

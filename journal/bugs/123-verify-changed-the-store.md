@@ -15,3 +15,5 @@ A read-only mode inside the log and the index was rejected: it would be a second
 `TestAPowerCutLosesNothingAndIsNoDamage` showed at its first run that a torn header of a new file needed the same excuse as a torn record.
 
 **Cost.** Checking a store whose index must be rebuilt takes that much room in `TMPDIR`, and the next start rebuilds it again. The index is read without memory maps.
+
+Topic: The store

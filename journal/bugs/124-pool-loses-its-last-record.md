@@ -8,3 +8,5 @@
 is treated as one with a gap. The same check finds a lost file, or a lost folder.
 
 **Test.** `TestAStoreKnowsWhatItHasLost`, in its three losses of the pool. **Cost:** one more flush for each compaction of the pool.
+
+Topic: The store

@@ -40,3 +40,5 @@ A report that ends its process now has R alone, since a copy that is cut before 
 
 The store's oracle learnt the rule first, and the store then failed it. `TestWhatCountsInVersion6` has nine histories that were worked out by hand, and the random ones give some reports as keys.
 `import-excerpts.txtar` has the split. `TestOneProcessCountsOnceBesideImportsOfTheLastRelease` has 1350, and now expects 2 at level 2 of the two histories whose second file has a new report. The fault tests' workload makes no such claim, so their checker does not know the rule.
+
+Topic: Importing

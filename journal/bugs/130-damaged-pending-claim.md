@@ -9,3 +9,5 @@ Reclaiming at every start would have needed no trigger, but would undo every pur
 `TestADamagedPendingClaimComesBackFromItsHolder` printed "never given back" without the fix. `TestAWipedNodeGetsItsPendingClaimsBack` covers a holder that is away.
 
 The cost is two kinds of frame and, after each loss, one short link to every node, which reads its pool once.
+
+Topic: The store

@@ -11,3 +11,5 @@ started it again with `--moved`. They went on refusing. The first start had writ
 | The node's own epoch at that start | Chosen. Admission and such a peer both raise the epoch, so nothing has to clear it. |
 
 `TestACopyCanBeVouchedForAfterItsFirstStart` holds both cases.
+
+Topic: Running a lab

@@ -8,3 +8,5 @@ Beside a full node of 1a5a7f9, which cut alone, two nodes of three refused reads
 **Fix.** An empty file, `data/crowded`, exists while the node is full. A start that finds it measures the room. `TestAStoreIsFullAfterARestartOnlyIfItWasBefore` failed before.
 
 **Rejected.** Measuring at each start: idle nodes that had refused nothing would again pass for full, and a mistaken policy would lose its grace. A field in `flushed`: 1a5a7f9 gives its further bytes another meaning.
+
+Topic: The store

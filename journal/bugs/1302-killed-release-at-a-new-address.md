@@ -25,3 +25,5 @@ If the peers that met the copy have restarted together, they hold the original's
 and [neither epochs nor uptimes](../measurements/checking-the-changed-tests.md#the-two-limits) prove that they have not.
 
 **Remedy.** Stop the old program cleanly, or run the new one once with `--moved`. `TestAKilledNodeThatIsUpgradedInANewPlaceNeedsTheOperatorsWord` holds the answer and the remedy.
+
+Topic: Running a lab

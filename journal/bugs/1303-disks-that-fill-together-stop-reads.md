@@ -24,3 +24,5 @@ The fractions come from these runs and are no proof: a node that falls further b
 The index's memory is more than it takes on disk, so a node can refuse a publish and have room again after its next commit: 3 nodes of 72. `retain` then does not imply `--now`, until that room is used.
 
 `TestAStoreThatRefusesPublishesHasRoomForItsIndexAndItsPeersBatches` and `TestMergesLeaveTheRoomThatIsKeptFree` failed before.
+
+Topic: The store

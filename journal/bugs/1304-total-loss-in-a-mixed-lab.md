@@ -19,3 +19,5 @@ So a blank node that has met no trusted disk tells an earlier release no waterma
 To hide from every peer would need no test of the release. But the node that is founded must still meet the others.
 
 `TestAMixedLabThatLostEveryDiskWaitsForItsRestore` failed before, with one upgraded node and with two.
+
+Topic: Running a lab

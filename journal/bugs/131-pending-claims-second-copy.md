@@ -30,3 +30,5 @@ Without the fix, `TestAPendingClaimIsCopiedAgainWhenItsHoldersAreLost` printed "
 A node with an empty pool does nothing new. One with pending claims reads its pool each minute, which also finds damage there, and sends 40 bytes for each claim that it answers for. It keeps links open to their holders. The gauge rises for a moment when a holder restarts. A copy that is purged on the holder alone is made again.
 
 The change moved the simulation's random numbers, and `TestAClaimThatHasJustBeenDroppedIsTakenBack` failed. The first guess was that the audit kept the claim alive. But the test failed in 3 seeds of 80 before the change too: its workload cites the newest claim one time in twenty, and a cited claim rightly stays. The test now publishes another claim after that one. Its limits are unchanged.
+
+Topic: The mesh

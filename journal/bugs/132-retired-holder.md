@@ -5,3 +5,5 @@ Found by a model that tested the mesh. A holder died and was retired. The claim 
 [131](131-pending-claims-second-copy.md) has the fix. The mirror image was wrong too: when the *publisher* died and was retired, nobody answered for its holder's copy. A holder now audits its copies of such claims.
 
 `TestAPendingClaimIsCopiedAgainWhenItsHoldersAreLost` and `TestTheLastCopyOfARetiredNodesPendingClaimIsCopied` printed "not copied again within 10s" without the fix.
+
+Topic: The mesh

@@ -18,3 +18,5 @@ But the claim then has another `at` than its agent gave, and so an id that depen
 A void that names ids is left to try. Fourteen places ask whether a claim is voided, by its date alone, and most read rows of the index that have no id.
 
 **Fixed since:** [a void names claims](../design/a-void-names-claims.md), and the further voids of dates are gone.
+
+Topic: Counting

@@ -29,3 +29,5 @@ A list of English words would hide most names from code, and still pass `otter`.
 
 By another model. Only the words of a rule's own template could be published, with its arguments masked. But a message may be finished text with no template, as in this bug's case, and in others the arguments are the names that a reader needs.
 A word that occurs only once in a report could be masked. But that is true of the tool's name in the other history too. These were reasoned, and both stand.
+
+Topic: The API, clients and the page

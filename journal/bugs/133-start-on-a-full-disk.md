@@ -5,3 +5,5 @@ Found by a model that tested disk faults. A node could not write "I am running" 
 The reported steps had stopped showing it, because a disk that takes writes again now saves the state first. But the safety of a pending claim still rested on that file. Since [131](131-pending-claims-second-copy.md), every start doubts the whole pool, whatever the file says.
 
 `TestAPendingClaimIsCopiedWhateverTheStateFileSays` printed "never copied" without that. The cost is one audit at each start with pending claims.
+
+Topic: The store

@@ -50,3 +50,5 @@ The scrubber reads one moment. No other function in the store works out a bound 
 Cutting the end to the head in silence was the other option. The old scrubber would then have looped for ever, with a snapshot pinned.
 
 `TestAWalkPastTheHeadIsNoDamage` fails on the old code with the same error. No test holds the scrubber's own two lines, since nothing can be put between them without editing the source.
+
+Topic: The store

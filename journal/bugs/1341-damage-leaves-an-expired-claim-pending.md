@@ -56,3 +56,5 @@ The full node's drain was [shown and fixed later](../design/corners-that-had-no-
 
 A drain refuses while the store has stranded records and the node has not met all the others since its loss. `TestADrainWaitsForTheNodeThatMayHaveADamagedAncestor` now shows that this is enough:
 the refusal names the node that has the ancestor's last copy, and after its return both holders have the descendant. Without the wait the drain succeeds at once.
+
+Topic: Expiry

@@ -24,3 +24,5 @@ The time travels as an age, counted back from the clock in the peer's own Hello 
 Under `min_cited`, or `open` with a resolve, any later claim in a finding pages it.
 
 **Tests.** `watch-from-now-wiped.txtar`, and `TestAPeerSaysWhatStoodBeforeAStoreWasFilled`, which replaces the test of the rule of dates.
+
+Topic: Watches and the pager

@@ -25,3 +25,5 @@ The script that showed the bug now keeps 500 of 500 claims.
 A lab of one or two hosts drops nothing for a grace after a start. One host whose clock is fast for longer than the grace still drops by it, since it has no other.
 
 A clock that stays fast for longer than the grace was fixed as [3266](3266-a-lone-host-that-stays-fast-drops-young-claims.md).
+
+Topic: Clocks

@@ -20,3 +20,5 @@ We built a node that, while its disk may lack claims, refuses a `reported` obser
 Left to try: the rule of the count above, at a new feature level. It was not built, since it would serve only the command of 0.3.0.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Importing

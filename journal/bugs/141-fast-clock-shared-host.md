@@ -6,3 +6,5 @@ Age is now judged by [the lab's time](../design/the-labs-time.md), in which each
 `TestAClockThatIsAYearFastForSecondsLosesNothing` covers it, as "most nodes, on one host". The script that showed the bug now keeps 500 of 500 claims on all six.
 
 A clock that stays fast for longer than the grace was fixed as [3266](3266-a-lone-host-that-stays-fast-drops-young-claims.md).
+
+Topic: Clocks

@@ -4,3 +4,5 @@
 But the mesh kept the first error for as long as the fault lasted, so each refused read named that. By reading, 1a5a7f9 does the same.
 
 Each failed probe now replaces the reason. `TestANodeGivesTheLatestReasonWhyItCannotWrite` failed before. The test on real processes is unchanged.
+
+Topic: The store

@@ -6,3 +6,5 @@ A flag that is not given now keeps its value. The first fix read the values from
 A policy's record now says which values it took over. A script that relied on the reset must give every flag.
 
 `TestRetainKeepsTheFlagsThatAreNotGiven` covers it. A model also typed the two commands at a lone node, which kept its 90 days, and all 600 claims from within them.
+
+Topic: Expiry

@@ -11,3 +11,5 @@ Found by a model that tested 0.2.0. A policy that lacked some zeros deleted 98% 
 | A looser policy takes the horizon back, so a restore or a node that was down brings the claims again. | `TestEndingAPolicyTakesTheHorizonBack`, `TestALooserPolicyUndoesACutFromANodeThatWasDown` |
 
 Scripts need `--yes`, the first drop is an hour later, and expired ids read 404 while there is no horizon. The upgrade at first defeated the third guard: see [150](150-upgrade-pinned-a-loosened-horizon.md).
+
+Topic: Expiry

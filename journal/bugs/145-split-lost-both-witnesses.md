@@ -46,3 +46,5 @@ It was not kept, for that and for two reasons that come from reading.
 
 **Left to try.** After a heal the two sides compare their shelves by finding, and each shelf also keeps what holds its witnesses down. That is a second replicated store with an expiry of its own.
 A longer `--at-least` or `--grace` buys the same time today, with more disk.
+
+Topic: Expiry

@@ -5,3 +5,5 @@
 **Fix.** It came with 0.3.0's rebuilt expiry. The writer tells the prepared drop of each block that it pools (`Compactor.Await`), and the drop asks once more within its own turn of the writer, so there is no moment in between.
 
 **Tests.** `TestNoDropTakesTheHeldParentOfAnOrphan` sends the orphan at each step, the last being just before that turn. `TestAnOrphanThatComesBeforeADropKeepsItsParent` uses real nodes. **Cost:** a look-up for each parent of such an orphan.
+
+Topic: Expiry

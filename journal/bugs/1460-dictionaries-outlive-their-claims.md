@@ -9,3 +9,5 @@ stay for good, so each such file keeps its dictionary. The cache of dictionaries
 Fixed: the claims of an old dictionary that under 6 MiB of frames use are packed again with the current one, and a deleted dictionary leaves memory. See `TestAFewSurvivorsOfEachDropKeepNoDictionaryOfTheirOwn`.
 A reclaim also finishes a small file now, though the next drop is waiting. In the same run, cut to 300,000 claims, the log's peaks stayed between 31 and 42 MB and memory near 80 MiB.
 That is only a little under a plain log's: with a drop every few seconds, packing and reclaiming lag. An overloaded run at 5,000 claims a second, before that last change, peaked at 158 MB.
+
+Topic: The store

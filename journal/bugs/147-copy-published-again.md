@@ -7,3 +7,5 @@ The pool left a block that it already had as it was, marked as a mere copy, and 
 `Ingest` now adopts whatever is pending of the claims that are published here. Changing the mark inside the pool's `Hold` would have saved a read. But a discard lists the copies first and removes them later, and only `Adopt` takes the lock that covers both steps. If the discard wins, the publish finds the claim gone and is refused.
 
 `TestACopyThatIsPublishedHereOutlastsTheHorizon` counted 2 copies discarded without the fix, where 1 is right. The cost is one more read, from the page cache, for each pending claim that is published.
+
+Topic: Expiry

@@ -36,3 +36,5 @@ The first does not fix it. The second breaks the promise that the other zones go
 Any rule that gives a 201 in two zones has this fault, since the move comes after the answer, and the loss can come before any program runs.
 
 No system can tell its two histories apart, so it is now a limit in [the guarantees](../../docs/guarantees.md#no-answer-from-an-old-view).
+
+Topic: The mesh

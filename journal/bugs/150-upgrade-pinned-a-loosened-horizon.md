@@ -28,3 +28,5 @@ A node that has missed the correction names the typo's policy, and goes back onc
 Without the fix, `TestABareHorizonStandsOnlyIfNoPolicyWasEverLoosened` printed "the horizon is 1000000000, and should be 0". The recorded lab of 0.2.0 has only one policy, which is why it showed nothing.
 
 A lab that once loosened its policy has no horizon for one grace after the upgrade, even if its latest policy made the horizon.
+
+Topic: Expiry

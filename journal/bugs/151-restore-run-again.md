@@ -10,3 +10,5 @@ a restore of several pieces fails if anything expired while it ran. `TestThePoli
 
 We thought of sparing duplicates too, and did not build it. The marking is made up to a grace before the drop, so it would have doomed them before the second run began. It would do nothing for a restart,
 and an agent that imports one file every minute would keep a restore "running" for ever.
+
+Topic: Backups and exports

@@ -30,3 +30,5 @@ Two tests of the simulation had relied on a dead node costing no wait, and their
 A full disk also made the drop prompt, but that node then took over a second to be ready on three seeds of five. The next version passed even with `Spread.Forget` switched off, since a further cut made all nodes compare.
 It now holds that cut back, and fails without `Forget` as the old one did. In `TestSidesThatBothCutHealWithoutRefusingReads` the two sides now moved in step, so one side's first marking outlasts the grace.
 A third, `TestACutWaitsForNodesInTheTreesWhoseWatermarksAreOld`, now passed with its rule switched off, since any silent node gets a grace. Its slow node now needs more than that.
+
+Topic: Expiry

@@ -15,3 +15,5 @@ Test: `TestAKillDuringADropIsNoLossAfterARebuild` in `internal/store`, which kil
 
 The count is now kept in the list of dropped records, so a drop can no longer make up for a lost file: see [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 `TestADropThatIsCutShortNeitherHidesALossNorIsTakenForOne` loses a file at each write of a drop, and failed before.
+
+Topic: Expiry

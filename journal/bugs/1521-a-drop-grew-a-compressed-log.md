@@ -15,3 +15,5 @@ The test of a full disk had been changed to start packing and make a dictionary 
 New claims still stay plain until `upgrade finalize`. So a disk that was sized for `compress` should not wait long for that.
 
 Test: `TestADropShrinksACompressedLogOnAFullDisk` in `internal/blocklog`, whose log grew from 303 to 540 KB at both levels before the fix.
+
+Topic: Expiry

@@ -47,3 +47,5 @@ Both attempts paid at each drop. Now a forget asks the next run to fetch everyth
 That also takes expired claims out of the packs that they shared with others. The run does so only if its node's bookmarks prove that it has lost nothing, or the new snapshot would pass for whole. Otherwise the request stands.
 The text then lasts two periods at most, for one more copy of the lab in each. A folder that is never forgotten from never pays.
 Tests: `TestForgettingTakesTextThatExpiredAfterItWasSaved` and `TestNoFolderIsPackedAfreshFromANodeThatHasLostClaims`.
+
+Topic: Expiry

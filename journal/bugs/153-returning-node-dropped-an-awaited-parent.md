@@ -25,3 +25,5 @@ Each old parent that never comes takes one of the list's 1,024 places, and about
 ## What is left
 
 The list was only in memory, and left out the youngest parents past 1,024. [162](162-restart-forgets-an-awaited-parent.md) mends both.
+
+Topic: Expiry

@@ -30,3 +30,5 @@ A node that is cut off has not heard of the cut: see [158](158-cut-off-node-take
 `TestAParentThatExpiresDuringAPublishRefusesIt` drops between the two. Without the fix it printed "citing a claim that has just gone gave pending true".
 
 A claim with all its parents costs nothing more, and one look-up less for each old parent. One that is refused for an expired parent is now charged to its agent's share.
+
+Topic: Expiry

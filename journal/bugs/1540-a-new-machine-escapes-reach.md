@@ -14,3 +14,5 @@ Reach cannot judge a parent that has yet to come. It let that link pass, and mea
 The job now gets its 410s, and the lab holds between 3,604 and 9,010 claims. `TestARefillingNodeLetsNoSummaryPastReach` failed before.
 
 Two things remain. A chain of single parents, all signed on refilling nodes, keeps one claim a link. And a bundle that is older than the policy does not apply it until its first link has brought the records, which took some milliseconds on one machine.
+
+Topic: Expiry

@@ -58,3 +58,5 @@ A reclaim that fails, as on a full disk, holds up no drop.
 | After | 29, 23, 18, 21, 28, 23, 18, 24, 19, 18, 22, 19 |
 
 `TestTheIndexLevelsOffThoughEveryReclaimIsStoppedInTheLog` takes the case's place. For 500 claims the old code kept 4,500 rows, and this keeps at most 1,500.
+
+Topic: Expiry

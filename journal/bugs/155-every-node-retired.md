@@ -9,3 +9,5 @@ A roster that would be empty now holds the retired nodes. They keep their trees,
 Without the fix, `TestNodesThatAreAllRetiredStayOneLab` printed "rank 1 was told that claim 151 has a second copy, and it has none".
 
 The cost falls only on such a lab. Machines that were retired long ago count in it again, so it may refuse reads.
+
+Topic: Running a lab

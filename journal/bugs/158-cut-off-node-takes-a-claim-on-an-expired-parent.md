@@ -30,3 +30,5 @@ The second was fixed as [3523](3523-half-a-lab-takes-a-claim-on-an-expired-paren
 
 The first is still open, and has two histories. The cut-off node sees the same in both: no policy, and a claim whose parent it lacks. If the lab has no policy, 202 is right, and the heal brings the parent.
 If it has since signed one and dropped the parent, only a refusal is right. To discard the claim after the heal would lose what was acknowledged, and what a restore of the parent could still complete.
+
+Topic: Expiry

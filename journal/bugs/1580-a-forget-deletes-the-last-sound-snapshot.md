@@ -20,3 +20,5 @@ So it now costs about as much as a `--check`. It reads under the shared lock, so
 That corner was [shown and fixed later](../design/corners-that-had-no-test.md).
 
 **The rest.** That fix counted claims, so new ones in the same slice still hid the loss. A run now does without a section that it cannot read only if the node has the snapshot's [bookmarks](../design/lost-or-expired.md), or the same digest there. Otherwise it fails until one has `--assume-expired`. The test is `TestForgettingKeepsTheLastCopyOfAClaimThatCannotHaveExpired`.
+
+Topic: Backups and exports

@@ -16,3 +16,5 @@ Without the fix, `TestANewKeyIsJoiningOnlyIfTheLabDidNotCountOnTheOld` printed `
 The cost is availability. A rekeyed node's disk counts as old, so it needs a majority of nodes that kept their keys, or all the others. If half or more are rekeyed at once, all must be started before any of them is ready. No format changed.
 
 The machine that rejoins under its old key was [shown and fixed later](../design/corners-that-had-no-test.md).
+
+Topic: Running a lab

@@ -15,3 +15,5 @@ The bundle serves two uses, and the command cannot tell which is meant: it is co
 Without the fix, `TestRekeyingKeepsANodesSettings` printed the default settings for both uses, and `until its new key runs, the node is on "127.0.0.1"`.
 
 The cost: a script that edits such a bundle's settings before its first start must use the new name, and an earlier release cannot start from that bundle alone. A folder that keeps its settings keeps its `peer` too, whatever `--peer` said, and announces it.
+
+Topic: Running a lab

@@ -25,3 +25,5 @@ Without the fix, `TestARevokedNodeIsShutOutAndItsAgentsUncounted` printed "still
 ## Cost
 
 144 bytes and one AES-GCM seal in each handshake, and one signature to check and one to make for each call by an ended key. A revoked node learns one record, its own revocation. It still gives 202s while it can dial nobody who knows, which no protocol can prevent.
+
+Topic: Running a lab

@@ -6,3 +6,5 @@ Found by a model, when shorter waves gave seed 2 of `TestSplitsHeal` another his
 A chain of 20 took 231 blocks. We first took it for a chance meeting of three publishers, and missed that each one's messages were growing.
 
 **Fix.** Once a holder has a publish's claims in its pool, it is sent only the ancestors that it names. `TestAHolderIsSentEachMissingAncestorOnce` sees 21 blocks, and that seed now has 1.12.
+
+Topic: The mesh

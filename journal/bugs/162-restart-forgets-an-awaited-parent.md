@@ -31,3 +31,5 @@ Without the fix, `TestAnAwaitedParentOutlastsARestartOfTheLab` and `TestAnAwaite
 
 Past 1,024 parents, old claims that lie between two near ones stay until the pending claims are accepted or purged. An agent can use that to keep claims, as it can by citing them. The dry run does not foresee it.
 The note grows by 28 bytes a span, and a heartbeat by a byte a span and about 9 more for a joined one. A cut that an earlier build made has no stored list, so it has none until the next.
+
+Topic: The mesh

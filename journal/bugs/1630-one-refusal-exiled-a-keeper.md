@@ -10,3 +10,5 @@ Meanwhile the publisher sent each claim to a spare as well, with the parents tha
 **Fix.** A keeper that has refused once is probed after 1 s, as one that is leaving already was.
 
 `TestAKeeperThatRefusesOnceIsSoonAskedAgain` fails without it.
+
+Topic: The mesh

@@ -8,3 +8,5 @@ other clocks have counted in part. The receipt had waited on a fast clock, so an
 
 Fixed: the whole of the receipt's age is now taken at nine elevenths, and not only the part before it came. See `TestAnEarlierWatermarkNeverPassesAReceiptHoweverClocksRun`.
 The schedule that had failed passed with that change alone.
+
+Topic: The mesh

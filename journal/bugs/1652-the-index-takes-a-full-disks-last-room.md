@@ -5,3 +5,5 @@ If the index's commit after the drop only just fitted in that room, the log had 
 
 Fixed: a full store commits a drop only if 512 KiB would be left. Otherwise the log shrinks first, as it already did when the index did not fit.
 See `TestAnIndexThatOnlyJustFitsLeavesTheLogRoomToShrink`.
+
+Topic: The store

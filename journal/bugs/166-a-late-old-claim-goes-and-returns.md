@@ -54,3 +54,5 @@ A lab that drops nothing fills its disks, which is worse than a repeat in a feed
 - Past 4,096 awaited parents a node that was away joins spans, and spares what lies between: see [189](189-joined-spans-brought-claims-back.md). We built nothing for that.
 
 A retraction between two markings does the same, and is [790](790-retraction-between-markings.md).
+
+Topic: Expiry

@@ -10,3 +10,5 @@ that had joined since. The claim stayed at one copy with every gauge at 0, and t
 **Test.** `TestAWipedNodeAlsoAsksTheNodesThatItLearnsOfLater` printed "never owed by the later node" without the fix.
 
 **Cost.** One short link to each node that joins while that process runs.
+
+Topic: The mesh

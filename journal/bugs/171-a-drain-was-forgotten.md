@@ -20,3 +20,5 @@ A disk that takes not even an empty file must still drain. The process then reme
 Without the fix, `TestADrainOutlastsARestartButNotAWipe` and `TestADrainThatTheDiskDoesNotNoteOutlastsAReopening` printed "the last node drained to".
 
 The cost is a step for an operator who changes their mind: remove the file, and restart. `drain` prints that, and so does the node's log at each start. Three tests kept drained nodes by restarting them, and now remove the file first.
+
+Topic: The mesh

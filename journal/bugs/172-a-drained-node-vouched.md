@@ -11,3 +11,5 @@ Treating the answer as an ordinary refusal would have been shorter. But a refusi
 Without the fix, `TestADrainedNodeIsNoSecondCopy` printed "the drained node vouched for a claim", and `TestSecondCopiesGoRoundNodesThatAreLeaving` "a leaving node was taken for a second copy".
 
 It costs availability: where every other host is down, drained or being drained, a publish waits out its time and gets 202 `local`. In a lab of two that is so from the drain until the wipe or the retirement. The first publish that meets a leaving node takes one more round trip.
+
+Topic: The mesh

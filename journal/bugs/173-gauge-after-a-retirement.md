@@ -9,3 +9,5 @@ Now whenever any node leaves the roster, every node counts its whole log as havi
 The narrow fix was to look the retired node up among the holders that this process remembers. That misses a publisher that has restarted since, and the mirror image, in which the publisher is retired and its holder is left alone. `TestTheGaugeRisesWhenTheOtherDiskIsRetired` has all three, and without the fix each printed "the gauge is 0, and the claim has one copy".
 
 The cost is one handover on each node for each retirement or rekeying, as after a restart of the whole lab. The gauge is a bound, and shows the length of the log meanwhile.
+
+Topic: The mesh

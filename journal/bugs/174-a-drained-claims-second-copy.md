@@ -17,3 +17,5 @@ A node's own old pending claim is as it was: it stays there, and its second copy
 Without the fix, `TestAnAdoptedClaimGetsALastingCopyAgain` found the claim in one pool.
 
 The cost is that such a claim may end on more than two nodes, since each adopter wants a holder among its own links. Each of them makes a purged copy again, so they must be purged together. A node with pending claims reads its pool once more at each cut.
+
+Topic: The mesh

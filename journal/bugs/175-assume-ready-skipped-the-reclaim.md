@@ -16,3 +16,5 @@ That lead was true. An import pooled its blocks as mere copies, and the audit le
 An import now pools them as the node's own. Test: `TestAnImportedPendingBlockGetsASecondCopy`.
 
 **Cost.** Such a block keeps its old parents from expiring, as one that was published here does, and must be purged on its holder too. The import's answer still does not wait for the copy.
+
+Topic: The mesh

@@ -8,3 +8,5 @@ After a kill in between, the store found it ready, and accepted it as it opened.
 **The fix.** `Options.Opened` lets the node set the rule before any block leaves the pool. The test now also kills the store before the compaction, every time.
 
 **Not chosen.** To make the test wait for the compaction would have made it pass, and left the race in the node.
+
+Topic: Expiry

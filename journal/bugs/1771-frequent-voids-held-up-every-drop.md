@@ -23,3 +23,5 @@ At 600,000 claims a cut then outlasted the test's minute, and it failed once mor
 **Still open.** It failed in the same way at d068c2e, at a load of over 200, where one marking took 31 s. `pause.Paced` rests four times as long as its work ran by the clock, which includes the wait for a core. Pacing by processor time is untried.
 
 Its case is `test/open/long/1771-a-cut-stalls-on-busy-cores.py`. Beside 150 busy loops on one core, a cut of 300,000 claims took 45 s, and one of 600,000 over a minute, in one run each.
+
+Topic: Expiry

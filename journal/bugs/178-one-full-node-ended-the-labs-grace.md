@@ -44,3 +44,5 @@ Without the fix, `TestOneFullDiskLeavesAPolicyUndoable` printed "not whole again
 - Claims that come back are new to feeds, as after a restore.
 
 There is one new file, and no change to the protocol. Publishing does no new work.
+
+Topic: Expiry

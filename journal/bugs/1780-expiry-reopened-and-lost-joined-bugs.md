@@ -50,4 +50,4 @@ To send only what has changed would cost less, but needs a way to repair a gap, 
 | MCP on a group of 200 with long Chinese subjects | Lists gave each item once, in pages of under 9 kB. |
 | The page in Chromium, with 200 real nodes split and healed | Right. `TestThePageFollowsARealSplit` does this with 6, or with `-nodes`. |
 
-Topic: Reviews and whole-lab checks
+Topic: Tests

@@ -34,3 +34,5 @@ Without the fix, `TestALoneNodeExportsOnlyOnceItHasWhatItLost` printed "after th
 
 It is a count, not a list of ids, since a damaged record's id is not known. So importing as many other claims clears it too. A node that loses `flushed` with its log cannot know what it had.
 If the last export is older than a lost claim, exports fail until the operator restarts with `--assume-ready`. With two nodes or more nothing changes: a node exports once it has caught up.
+
+Topic: Backups and exports

@@ -9,3 +9,5 @@ After the heal the lab kept 24 hours, and 2,000 of 2,300 claims went.
 the lab would drop more than the same commands do in order. Keeping the values as signed is wrong if the signer had also missed a longer `--at-least`.
 
 **Test.** `TestAPolicyThatMissedTheEndOfAnotherKeepsItsValues` got 24h for 720h without the fix, which costs nothing.
+
+Topic: Expiry

@@ -43,3 +43,5 @@ A node that waited for room called itself ready. That was fixed as [780](780-a-n
 ## Cost
 
 A node that has no room to undo takes no claims until it is given some. After a restart, a full node with a drop that can be undone waits to be ready, or for some seconds, before it frees its log. No format or protocol changed.
+
+Topic: Expiry

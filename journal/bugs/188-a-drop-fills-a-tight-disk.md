@@ -50,3 +50,5 @@ Followers that another program filled had room after 36 s, and a node that a flo
 - A node that fills within the grace refuses claims for 30 s longer. Another program has that long to take the reserve's room.
 - A node that the drop has filled, or that had under 2 MiB free, takes no claims until it gets room or the same command again, or the grace ends. `retain` says so. It may need room for an undo too: with 1% free it did.
 - `data/undo` has two more fields. With a file that lacks them, a full disk ends the wait only at a start or a further policy. No protocol changed.
+
+Topic: Expiry

@@ -16,3 +16,5 @@ The list now holds 4,096. `TestThousandsOfAwaitedParentsSpareNoOtherClaim` fails
 `TestAnAwaitedParentIsNotCrowdedOutByOlderOnes` and the list's own test have four times the parents, so that they still pass the limit.
 
 The cost falls on a lab with over 1,024 such parents, whose heartbeats grow by about 10 bytes for each, up to four times what they were.
+
+Topic: Expiry

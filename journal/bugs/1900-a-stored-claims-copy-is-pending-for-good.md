@@ -42,3 +42,5 @@ A block from a peer is *in transit*, unless a Confirm names it as one for which 
 - Nothing is marked below feature level 3, since 0.3.0 would keep such a block for good, and names no pending claims.
 - A claim that got a 202, and was accepted later, has a true second copy. A holder that sleeps through its whole life keeps that, as before.
 - A pending claim is forwarded to a root, to meet its parent. That block was a third copy by chance, and a wiped node no longer gets it back.
+
+Topic: The mesh

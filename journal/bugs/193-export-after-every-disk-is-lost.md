@@ -37,3 +37,5 @@ Without the fix, `TestALabThatLostEveryDiskExportsOnlyOnceItIsRestored` printed 
 
 These were seen only by reading. A lab that lost every `data/` has no horizon until it next drops, but one that lost only its logs does, and exports as before. Claims that are published while the last empty node is still down
 lower the count. And a node that lost `flushed` too, a new machine or a lab that is founded again cannot know that there was a loss.
+
+Topic: Backups and exports

@@ -24,3 +24,5 @@ leaves every pending claim on two hosts for good. It now asks for the opposite, 
 ## Cost
 
 A claim with a mistyped parent lasts on more nodes after a drain, and must be purged on all of them together.
+
+Topic: The mesh

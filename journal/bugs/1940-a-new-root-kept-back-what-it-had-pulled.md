@@ -9,3 +9,5 @@ Its new children got those in [the repeat](../design/when-both-roots-fall-silent
 Sending the old children the repeat too would cost each of them hundreds of blocks for the sake of three, so we did not try it.
 
 `TestANewRootNamesWhatItPulledBeforeItLed` fails without it. Two earlier forms of that test timed the claim's arrival, and passed without the fix, because it came some other way.
+
+Topic: The mesh

@@ -6,3 +6,5 @@ So the liar hung up as idle, and the test passed without its rule on half of the
 **Cause.** The peer that is left rests for about a second. So does each other peer, again and again, while a small starved backlog keeps it out. Whichever rest ended first won, and the liar could hold the node for another 20 s.
 
 **Fix.** A peer that has let its term run out rests four times as long. Starting a search at that moment, our first guess, changed nothing.
+
+Topic: The mesh

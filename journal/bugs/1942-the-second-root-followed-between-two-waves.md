@@ -6,3 +6,5 @@ Found by the simulation: `TestTheSecondTreeCarriesNoBlocksWhileTheFirstIsWell` f
 It asked that at every input, so a slight rise could change the answer 54 ms after the last wave had come. It then took the claims of the next for late, and sent their blocks.
 
 **Fix.** It decides once, as each wave arrives. The three seeds pass. The scenario shows the fault on only one seed in ten, and there is no direct test.
+
+Topic: The mesh

@@ -5,3 +5,5 @@ Found by the simulation: `TestPeersThatAreAllSlowAreSeldomChanged` counted 9 req
 **Cause.** Once a backlog is starved, each other pull that is large asked its own peer for a turn. Only the first could use one, and the rest kept other nodes from those peers for nothing.
 
 **Fix.** One asks at a time.
+
+Topic: The mesh

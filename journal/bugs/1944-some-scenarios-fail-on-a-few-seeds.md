@@ -63,3 +63,5 @@ That is the cause of [818](818-overload-tests-fail-on-some-seeds.md), and a lowe
 **`ANodeThatHasItsBacklogSeeksNoMorePeers`** failed on seed 105 at 48e8207f. It was the only failure in a sweep of seeds 101 to 108, which was stopped about a third of the way through.
 We traced a like failure of a later draft, with 5.75 dials for each node against 5.5. Every dial was by a node whose search had rightly ended, to a member of its trees. So the count takes in pulls that are no search, probably from neighbours as the trees re-form.
 Left to try: count the two kinds apart.
+
+Topic: Tests

@@ -14,3 +14,5 @@ We first took the check to be wrong, and excused such a claim while none of its 
 ## Since then
 
 The flag is built: a refilled node is left out until it has met all. Test: `TestARefilledNodeIsNotCountedUntilItHasMetItsKeeper`. See [the design](../design/counting-only-on-evidence.md).
+
+Topic: The mesh

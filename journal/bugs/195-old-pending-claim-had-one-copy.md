@@ -23,3 +23,5 @@ That exception is gone, so a node's own old claims get a lasting copy too. Count
 Under a policy, the copies of a claim with a mistyped parent now stay until they are purged, as they do with no policy.
 
 Seen only by reading: the new copy takes some seconds, in which the gauge is 0. And a holder that is away for so long that the claim is accepted and expires keeps it as pending until it is purged.
+
+Topic: The mesh

@@ -30,3 +30,5 @@ A purge on a node that lacks claims reads its log at least once. The job wakes e
 Seen only by reading: under a policy, such claims are not waited for once the horizon has passed them.
 
 That corner was [shown and fixed later](../design/corners-that-had-no-test.md).
+
+Topic: The store

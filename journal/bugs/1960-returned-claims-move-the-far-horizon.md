@@ -21,3 +21,5 @@ A node remembers how many old claims its last cut judged and kept. Any more than
 `TestExpiredClaimsThatComeBackDoNotMoveTheFarHorizon` kept 10 claims of a total of 40 before, in each of its three cases.
 
 A lab's first cut still put the far horizon behind the newest `--total` claims, unconfirmed ones included. That was fixed as [3527](3527-a-restored-lab-drops-what-the-lost-one-kept.md).
+
+Topic: Expiry

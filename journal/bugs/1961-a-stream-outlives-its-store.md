@@ -9,3 +9,5 @@ The node then builds a new store and a new mesh, while the stream goes on asking
 **Fix.** A stream that is held back also asks whether its store has failed. Its reader then resumes on the new one.
 
 **Test.** `TestAStreamEndsWithItsStore` closes the store under a feed and a watch, ready and catching up. Without the fix, neither ended if it was held back.
+
+Topic: The store

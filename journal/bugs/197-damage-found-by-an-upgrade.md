@@ -13,3 +13,5 @@ The cost is that a tear in what a release had not yet flushed counts too, since 
 The interrupted rebuild was [shown and fixed later](../design/corners-that-had-no-test.md).
 
 Damage at the very end is now a loss too, unless it has the shape of a torn write: see [gaps in a log](../design/gaps-in-a-log.md). `TestDamageAtTheEndOfALogThatNoManifestCountsIsALoss` failed before.
+
+Topic: The store

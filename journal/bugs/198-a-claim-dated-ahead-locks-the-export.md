@@ -29,3 +29,5 @@ Without the fix, `TestLostClaimsThatAreDatedAheadCountOnceTheLatestIsBack` got 5
 `flushed` is 16 bytes longer, and an older one reads as before. The writer looks at the clock of each claim that it accepts.
 
 If the latest claim was dated ahead and returns without the rest, as from an older export, the new claims that are dated before it lower the count. The comparison of 199 still keeps the backup.
+
+Topic: Backups and exports

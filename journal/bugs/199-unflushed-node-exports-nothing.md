@@ -44,3 +44,5 @@ An export is refused if the old file cannot be read, or if its node has yet to g
 [785](785-rolled-back-lab-replaces-a-backup.md). And, by reading, a second loss erases the note that a first was accepted. That note decides only whether a purge marks records as left out, so it replaces no backup.
 
 [850](850-healthy-lab-stops-its-backups.md) later made a refusal keep both files, and [854](854-retain-all-lets-a-backup-go.md) removed the rule on `loosened`.
+
+Topic: Backups and exports

@@ -18,3 +18,5 @@ Spaces were weighed and left out. They run no command, but the common start `x -
 **Test.** `TestOnlyPlainWordsAreOffered`. Without the fix it was offered `a;b`, `a|b`, `--api=x`, `=ls`, `~root` and twenty more.
 
 **Cost.** A subject with a space is no longer completed, and every imported subject has one. `echomem findings --prefix` lists them.
+
+Topic: The API, clients and the page

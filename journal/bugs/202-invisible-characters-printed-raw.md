@@ -14,3 +14,5 @@ two invisible characters are enough for a binary code. Sparing a joiner between 
 **Test.** `TestNoInvisibleCharacterIsWrittenRaw`. Without the fix all eight of its characters came out as they went in.
 
 **Cost.** On a terminal, an emoji with a selector and Persian with a non-joiner show an escape. JSON decodes to the same text as before.
+
+Topic: The API, clients and the page

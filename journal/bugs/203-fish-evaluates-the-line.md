@@ -14,3 +14,5 @@ completes the verdict of a subject with a space. The scripts for bash and zsh ev
 the completion's directive: `math: Error: Unknown function 'an too / 32'`. The test also tells if a later Cobra words that line otherwise.
 
 **Cost.** The tests need fish. A saved copy of the script must be made again.
+
+Topic: The API, clients and the page

@@ -35,3 +35,5 @@ The loop is now shown, with a second through the search. [Telling live claims ap
 The lab was ready hardly sooner, and the change was not kept.
 
 **Later.** [Late claims no longer count as a backlog](../design/live-work-comes-first.md). The case holds, and is now `TestNodesThatAllCatchUpAtOnceMakeFewComparisons`. The run on 1,000 machines has not been repeated, and on shared cores a rolling restart still refuses reads, which is [3102](3102-the-heal-after-a-restart-feeds-itself.md).
+
+Topic: The mesh

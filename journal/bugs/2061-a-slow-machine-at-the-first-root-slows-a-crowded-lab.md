@@ -20,3 +20,5 @@ Its case crowds 24 real nodes onto four cores. The one try of that was stopped a
 
 The simulation does not show it. With 42 nodes, a root whose disk stops for 10 s just as the load goes from 1,333 to 5,332 claims a second costs the others a p99 of 107 to 145 ms and no refusal, even when storing the burst takes 85% of each node's time.
 The simulation charges nothing for frames or dials.
+
+Topic: The mesh

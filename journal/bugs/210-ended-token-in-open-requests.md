@@ -29,3 +29,5 @@ of an export after the end, and `TestAReadThatWaitsPastItsTokenIsRefused` got 20
 ## Cost
 
 A single publish looks its token up three or four times, where it did once. Each is a SHA-256 of 26 bytes and a few reads of maps, with no lock. We did not measure it.
+
+Topic: The API, clients and the page

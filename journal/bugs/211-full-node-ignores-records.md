@@ -9,3 +9,5 @@
 **Test.** `TestAFullDiskHeedsARekeyingAndAWithholding` printed "the old token gives <nil>" and "the withheld claims are []".
 
 **Cost.** None. A node that restarts on the full disk forgets those records until a peer sends them again.
+
+Topic: Running a lab

@@ -8,3 +8,5 @@ Both signed from their flags alone. Now both go through `enrolAsBefore`, which k
 Refusing until told which is meant would have left `enrol node` needing a flag for each agent. Founding a lab again had [the same fault](213-restore-revived-a-revoked-agent.md).
 
 Without the fix, `TestANewKeyLeavesAnAgentReadOnly` found that the rekeyed agent and the moved one could both publish. A script that used `--replace` to lift the limit must now say so.
+
+Topic: Running a lab

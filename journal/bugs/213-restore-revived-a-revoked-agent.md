@@ -31,3 +31,5 @@ For the last reason too, `restore` sends enrolments before revocations. In the o
 ## Cost
 
 A founder's enrolment is 3 bytes longer. The token works from the founding until the restore, since the lab cannot know better, and what it publishes then counts until `revoke agent` is run again. The restore's warning says so.
+
+Topic: Running a lab

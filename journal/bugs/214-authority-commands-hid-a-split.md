@@ -8,3 +8,5 @@ They warned only if no peer at all had confirmed the record, and passed an empty
 status once more first, since retiring or revoking the missing node may have made the lab whole. The words are their own, because the usual warning is about counts.
 
 Without the fix, `partial.txtar` failed with "no match for `reaches only part of the lab`". The cost is one call. A split that is under 5 s old does not show in coverage yet.
+
+Topic: Running a lab

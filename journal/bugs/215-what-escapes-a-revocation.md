@@ -61,3 +61,5 @@ The tests are `void-ongoing.txtar` and `TestNoDateEscapesAnOngoingVoidUntilItEnd
 A node that has not heard of a void takes such a claim. Running `void` there again covers it.
 A void also only warns of a backdated claim that is pending, since no node notes when that came. Left to try: note that in the pool.
 A further void also takes a later honest claim with one of its dates. A record that names ids would not, but needs a feature level and a rule of the count. Neither was built.
+
+Topic: Running a lab

@@ -9,3 +9,5 @@
 **Test.** `TestTextThatMayHaveBeenWithheldMeanwhileIsNotShownAgain` goes back to a list, a finding and a claim in a browser while the node is down, and then hides the tab.
 
 **Cost.** After Back a body reads "…" until the node has answered.
+
+Topic: The API, clients and the page

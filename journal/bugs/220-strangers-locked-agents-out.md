@@ -12,3 +12,5 @@ The API keeps one only while it works for a caller that has shown a token, where
 Without the fix, `TestStalledRequestsOfStrangersKeepNobodyOut` printed "a request for /stranger was not let in". `TestStrangersMakeRoomForAgentsAndEndNoStream` loses its stream if the API keeps nothing. The first script now gets 201 for 100 of 100.
 
 Each call takes the table's lock twice more. A flood still closes agents' idle connections, which the clients open again, and can cut off a slow read of `/metrics` or the page.
+
+Topic: The API, clients and the page

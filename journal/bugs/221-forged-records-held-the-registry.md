@@ -14,3 +14,5 @@ In the first script all 98 reads now get 200, and the token ends after 0.1 s.
 
 Good records that come after the 64th bad one in a call are passed over. An address that comes too soon now costs a check of its signature.
 Two links that bring the same new record at once may now both check it, where the second used to wait and pass over it.
+
+Topic: The API, clients and the page

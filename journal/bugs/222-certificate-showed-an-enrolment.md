@@ -15,3 +15,5 @@ an Ed25519 signature does not give its key away. A dialler sends its own certifi
 
 Without the fix, `TestACallerWithNoKeyIsShownNoRecord` found the name and the record in the certificate. The cost is 28 bytes and one decryption for each handshake.
 The node's public key still shows, as TLS needs, and a revoked node can still open the seal. A node of 0.2.0 that dials a newer one now fails in the handshake, a step sooner than before.
+
+Topic: Running a lab

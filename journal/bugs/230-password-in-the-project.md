@@ -17,3 +17,5 @@ the port 81 and a path that holds the rest of the password.
 `https://ci:quince^quince@git.example/org/png.git`.
 
 **Cost.** A `--project` that looks like a URL and is none is now an error.
+
+Topic: Importing

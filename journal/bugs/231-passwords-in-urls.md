@@ -58,3 +58,5 @@ would make each web finding unreadable, and the hash of a word hides nothing.
 A model that read the rule for webhooks found that it missed an address with a user or a port, since it was matched against all of those at once. It is now matched against the host alone too. The webhook's test got three such addresses back with their tokens before.
 
 **Closed** by [publishing only what is listed](../design/publishing-only-what-is-listed.md), which replaced these rules.
+
+Topic: The API, clients and the page

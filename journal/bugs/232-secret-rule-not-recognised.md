@@ -14,3 +14,5 @@ and passwords in passing.
 **Test.** `TestEveryWayInWhichARuleSpeaksOfSecrets`. Without the fix the body was `Found Zq81xK`.
 
 **Cost.** More messages may be masked. On the public reports of nine tools and the project's own 14 scans, no request changed.
+
+Topic: The API, clients and the page

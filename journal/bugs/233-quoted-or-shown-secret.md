@@ -14,3 +14,5 @@ any snippet of the result is masked in its message, but for labels such as `DB_P
 **Test.** `TestAValueInAnyQuotesOrSnippetIsMasked`. Without the fix: `Hard-coded credential u'quince' in a call`.
 
 **Cost.** In a message about a secret, a word of prose that the code has too becomes `***`.
+
+Topic: Importing

@@ -40,3 +40,5 @@ One plain word at the start of a line joins the name. We built one program twice
 | Look for the file on disk | A log is often imported on another machine, and its subject would depend on where. |
 
 **Closed as a limit.** [No log can tell](../design/what-a-log-cannot-say.md). With `--root`, a bare name that is no file there is refused, which changes no subject.
+
+Topic: Importing

@@ -15,3 +15,5 @@ never read as a sanitizer's. A limit on the lines between was weighed, but other
 a.c:1`.
 
 **Cost.** None known.
+
+Topic: Importing

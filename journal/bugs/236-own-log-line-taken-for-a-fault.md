@@ -19,3 +19,5 @@ with a changed line showed that. After a column, which loggers do not print, the
 and `sesame mill.go mill.Grind < main.main`.
 
 **Cost.** A check that a later UBSan adds needs a line in `undefinedMessages`.
+
+Topic: Importing

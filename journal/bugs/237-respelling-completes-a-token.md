@@ -14,3 +14,5 @@ checked the same way, since a reader sees the whole token there too.
 **Test.** `TestATokenInAnyTextIsRefusedAndNotRepeated`, with three invisible characters in five fields. Without the fix all 15 got 201.
 
 **Cost.** Publishing makes one more pass over a claim's text. Its speed was not measured.
+
+Topic: The API, clients and the page

@@ -9,3 +9,5 @@ stayed.
 why odd values go under any name.
 
 **Test.** `TestNoPartOfAResultHoldsAURLsSecret`. Without the fix: `https://quince:***@git.example/a`.
+
+Topic: The API, clients and the page

@@ -11,3 +11,5 @@
 **Test.** `TestNeighbours`, "the program's fatal error, and a panic".
 
 **Cost.** None beyond that of 236.
+
+Topic: Importing

@@ -11,3 +11,5 @@
 **Test.** `TestSecretsAreMasked`, whose three new rows came back unmasked.
 
 **Cost.** A message about a foreign key with a generated name is masked. A short, wordlike secret that is called a map key is not.
+
+Topic: The API, clients and the page

@@ -9,3 +9,5 @@ A revoked name may be enrolled again, and the command enrolled every name on its
 An old list cannot be told from a wish to bring the agent back. Leaving the agent out would have served the first, but a script that meant the second would get exit 0 and a bundle with a key missing.
 
 Without the fix, `TestRekeyingANodeBringsBackNoRevokedAgent` printed "with the revoked agent, rekeying gave <nil>". The cost is that the operator must take such a name off the list.
+
+Topic: Running a lab

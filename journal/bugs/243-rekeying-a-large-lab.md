@@ -9,3 +9,5 @@ One call for everything would fit the node's limit of 16 MiB, and would be atomi
 Without the fix, `TestALargeRekeyingOutlivesItsCallersToken` printed "the node did not take their enrolments" with a 401, both for the node and for the agent.
 
 The cost is two more calls. The command is still not atomic: if it is interrupted, each remaining key ends when its new bundle runs, and the error says so.
+
+Topic: Running a lab

@@ -10,3 +10,5 @@ Now the lane's connection replaces the one that `Keep` looks up.
 Keying the table by the socket would need no such step. But net/http and a lane then share one entry as they hand a connection over, and the order of their reports would matter.
 
 Without the fix, `TestAConnectionIsKeptInItsSecondLane` printed "the kept connection was closed to make room". The fix adds no work to a request.
+
+Topic: The API, clients and the page

@@ -11,3 +11,5 @@
 **Test.** `TestALongTokenInOneCaseIsMaskedThoughItHasFewDigits`, which got its three tokens back.
 
 **Cost.** A name such as `pkcs12keystoreloader` is masked too, and its subject changes. Tokens of letters alone, shorter ones, and those with signs or mixed case still need the two turns.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ The match for withheld claims kept the rule that a URI which ends in a hash is t
 Keeping the rule for a `like` of just the 64 digits was considered, and dropped, because that too confirms a part of the URI. The cost is that MCP's guard misses an agent that rewrites a withheld `sha256:HEX` URI as a hash. Speed and formats are unchanged. The threat model now says that any reader can test a whole guess.
 
 Without the fix, `TestLikeConfirmsNoPartOfAWithheldURI` got the claim for the bare ending, for a wrong start and for the URI in capitals.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ The [warning](214-authority-commands-hid-a-split.md) goes by coverage after the 
 `enrol node` now goes by what the node covered just before. Without the fix, `rekey.txtar` failed with "unexpected match for `part of the lab`". It also checks that a node which was missing before still gives the warning. The fix costs nothing.
 
 A node that is handed its own replacement still says that no peer has confirmed it. Its peers take the record, and drop the link before they answer.
+
+Topic: Running a lab

@@ -28,3 +28,5 @@ meanwhile, and a stack that is cut there splits a finding. Ending it once four o
 `panic m.rs:3 m::parse < m::main < password=sesame` and `division-by-zero a.c:1 sesame < sesame < sesame`. We also ran seven real panics in seven builds of rustc 1.95, short and full. None leaked, and none was refused.
 
 **Cost.** A backtrace with a torn frame is refused, where it gave a wrong name. Output with the very form of the next frame, such as one bare word that runs into a symbol, still cannot be told from it.
+
+Topic: Importing

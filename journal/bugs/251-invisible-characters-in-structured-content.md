@@ -19,3 +19,5 @@ That alone opened a hole in the guard: a URI that was copied as shown no longer 
 **Test.** `TestMCPSpellsOutHiddenCharactersInStructuredContent`. Without the fix it printed `a host would show`, with the raw characters.
 
 **Cost.** A program that reads structured content gets `\ufe0f` as text after an emoji, and likewise for joiners. The guard reads all of a finding's evidence for a URI with such an escape, and does not match it with a withheld claim's.
+
+Topic: The API, clients and the page

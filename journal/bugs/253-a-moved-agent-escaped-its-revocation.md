@@ -29,3 +29,5 @@ Without the fix, `TestKnowingOfOneRevocationEscapesNoOther` printed "the moved a
 ## Cost
 
 Up to 11 bytes in an agent's enrolment, only where its name or its node has been revoked. Enrolments that were signed before this keep their one number.
+
+Topic: Running a lab

@@ -16,3 +16,5 @@ and nobody else, then report it again.
 See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestAnOpenThresholdGoesByTheOpenNodesAndMethods`, `TestAnOpenSelectionGoesByTheOpenNodesWhereThereAreAny`.
+
+Topic: Watches and the pager

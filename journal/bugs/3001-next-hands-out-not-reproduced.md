@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. It had no input
 **Fix.** The recipe and the tutorial give `--verdict reported`. `next` with no verdict still offers every open finding, as its reference says.
 
 **Test.** The finder's script runs the page's command, and holds. The tutorial's test runs the new command, but no lasting test plants that verdict.
+
+Topic: The API, clients and the page

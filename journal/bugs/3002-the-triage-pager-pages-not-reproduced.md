@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Two verifiers t
 **Fix.** The recipe and the tutorial give `--verdict reported`.
 
 **Test.** As in 3001.
+
+Topic: Watches and the pager

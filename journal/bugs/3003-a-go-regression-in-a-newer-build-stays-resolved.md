@@ -21,3 +21,5 @@ it gives the panic a second run. One with the same lines (4734), or with no `--b
 See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestScripts/import-rerun`.
+
+Topic: Importing

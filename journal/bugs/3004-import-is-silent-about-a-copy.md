@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. A verifier's ow
 **Fix.** It warns, with the node's reason, and names `--run`. The recipe and the example verifier give one.
 
 **Test.** The script `import-copy-warns`.
+
+Topic: Importing

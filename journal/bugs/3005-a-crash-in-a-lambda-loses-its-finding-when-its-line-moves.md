@@ -30,3 +30,5 @@ We built both with gcc and with clang, under AddressSanitizer. With the process 
 | clang's `$_1` | It outlasts an added line, but not an added lambda. gcc has no such number, so every such crash would split by compiler. |
 
 A split loses a witness and a join invents one, so the line stays. `echomem same` joins the two findings. The manual has it as a limit.
+
+Topic: Importing

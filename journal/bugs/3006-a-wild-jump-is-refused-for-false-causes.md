@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. The import said
 **Fix.** After its hint of a wild jump, that line ends the report. The refusal says what happened, and to observe it by hand.
 
 **Test.** `TestAWildJumpIsRefusedAsThat`.
+
+Topic: Importing

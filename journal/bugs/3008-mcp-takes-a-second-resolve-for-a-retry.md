@@ -5,3 +5,5 @@ Found by a model that tested from outside. Nothing was published, and the bug st
 It read the finding's own open count. It reads the group's too. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestMCPGoesByAJoinedBugsGroup`.
+
+Topic: The API, clients and the page

@@ -52,3 +52,5 @@ rest, and reads the pool first. `TestTheSweepOutlastsAnErrorAndCoversThePool` ho
 
 The note is now flushed before anything is acknowledged, and damage beyond it is a loss unless it has the shape of a torn write. [Gaps in a log](../design/gaps-in-a-log.md) has the cost.
 `TestAClaimThatVanishesInThePowerCutAfterItsFlushIsALoss` and `TestDamageToWhatWasFlushedJustBeforeAPowerCutIsALoss` failed before.
+
+Topic: The mesh

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Verifiers then 
 **Fix.** It is read once the file has ended.
 
 **Test.** `TestEvidenceIsReadOnceItsLogHasEnded`.
+
+Topic: Importing

@@ -5,3 +5,5 @@ Found by a model that tested from outside. Nobody was asked to verify it, and `s
 Both went by a member's own resolve. Both go by the group's. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestAJoinedBugsRegressionIsOfferedAndExplained`.
+
+Topic: Counting

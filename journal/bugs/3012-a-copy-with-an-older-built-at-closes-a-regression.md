@@ -17,3 +17,5 @@ report", where "'Earlier' and 'first' go by id" (docs/reference/counting.md).
 See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a regression is copied with an older build".
+
+Topic: Counting

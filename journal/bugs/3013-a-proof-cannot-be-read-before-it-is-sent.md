@@ -15,3 +15,5 @@ sender cannot see what leaks, and the vendor cannot read the stack or get the at
 **Fix.** `verify --claims` prints each block's signer and text, as JSON too. It decodes the blocks themselves, so it shows what a relay dropped and what the lab withholds. `export` says when a proof has other subjects.
 
 **Test.** `TestScripts/proof-claims`.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. It got the same
 **Fix.** Such a log has an error of its own, with the warnings.
 
 **Test.** `TestALogWhoseOnlyCrashIsLeftOutSaysSo`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Saved and impor
 **Fix.** It prints what the code that publishes makes, with no date.
 
 **Test.** `TestADryRunListsEveryRequest`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Plain and debug
 **Fix.** `-rangeN` is one too. Such findings get a new name once.
 
 **Test.** `TestARangeBodyIsNotNamedByItsInliner`.
+
+Topic: Importing

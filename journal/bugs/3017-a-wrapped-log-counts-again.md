@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. A log that was 
 **Fix.** A heading that breaks off takes the lines that complete it, if they have only the sanitizers' words and numbers.
 
 **Test.** `TestAWrappedHeadingHasTheSameRun` breaks three headings at every word.
+
+Topic: Importing

@@ -83,3 +83,5 @@ Twenty simulated nodes lost power, and 19 came back.
 The second rule still answers without the claims, and makes `connected` say nothing for as long as one machine is dead. The third stops the lab. Neither was kept.
 
 No system can tell its two histories apart, so it is now a limit in [the guarantees](../../docs/guarantees.md#no-answer-from-an-old-view).
+
+Topic: The mesh

@@ -10,3 +10,5 @@ learns them again as it catches up. If it knows of no peer, it refuses to start,
 **Test.** `TestAFounderThatLostWhatItLearnedIsNoLabOfOne` printed "verify gave <nil>: Sound".
 
 **Cost.** A field in `mesh.state`, which older releases ignore, and a save of it for each change of the records. A loss from before the first start of this release is not seen.
+
+Topic: Running a lab

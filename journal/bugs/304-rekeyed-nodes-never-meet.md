@@ -9,3 +9,5 @@ An address belongs to an enrolment, so a replaced node left the roster until its
 Doing so for every new node would have been simpler, and would have mended [506](506-late-bundle-never-joins.md) too. But enrolling 797 machines would then show a lab of 3 as "3 of 800", and make a lone founder's publishes wait 2 s for nodes that do not exist yet.
 
 Without the fix, `TestNodesThatAreAllRekeyedMeetAgain` got `stored` from a node that ran alone. The cost is that a replaced node shows as missing until its bundle runs. If all are replaced at once, all must be started before any is ready.
+
+Topic: Running a lab

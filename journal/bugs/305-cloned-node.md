@@ -6,3 +6,5 @@
 [counts as an old disk](302-recent-snapshot.md) from its start.
 
 **Test.** `TestACopyOfARunningNodeIsAWarningAndIsNotCovered`, at the same address and at another. The case that showed the bug holds. **Cost:** the lab is one short of full `connected` until one of the two stops.
+
+Topic: The mesh

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Two Go bugs mad
 **Fix.** A quoted stack names the fault, from its `panic` frame on. The run is still named by the second, as earlier imports did. A stack of only Go's own packages is refused, unless `--own` names one.
 
 **Test.** `TestAPanicThatIsRaisedAgainIsNamedByItsFirstStack` and `TestAStackOfGosOwnPackagesNamesNoBug`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. It was publishe
 **Fix.** One goroutine that follows a stack from `debug.Stack` belongs to that report.
 
 **Test.** `TestAPanicThatIsRaisedAgainIsNamedByItsFirstStack`.
+
+Topic: Importing

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A receiver that drops repeated keys l
 A pager that starts from a copy of its file uses its numbers again. A key also has a digest of what its report says. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestAPagerFromACopyOfItsStateUsesAKeyAgainOnlyForTheSameNews`.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Three witnesses
 **Fix.** They are left out there, but in an endless recursion, whose name would otherwise depend on where it overflowed. A first try left them out there too, and an existing test showed that. Such findings get a new name once. Runs keep theirs.
 
 **Test.** `TestGosOwnCallersAreLeftOutOfAName`.
+
+Topic: Importing

@@ -6,3 +6,5 @@ The new key cannot inherit that: whether a link holds must follow from its own e
 
 A warning does not bring the right back, so the bug is open. Its case is `test/open/3059-a-restore-ends-a-curator.py`. A note beside the authority's key, for `cluster init` to read, was not built: it would give the right back to an agent that another copy of the key had demoted.
 Left to try: let `cluster init` take its founders' rights from the backup.
+
+Topic: Backups and exports

@@ -9,3 +9,5 @@
 **Tests.** `TestASlewHidesNoDelay` on real processes, which failed on the old protocol ([slews-and-slow-machines.md](../design/slews-and-slow-machines.md)), and `TestASlewedClockPassesNoOldViewOffAsFresh` in the simulation.
 
 **Cost.** The peer protocol changed. A watermark lasts 4.275 s, not 4.75, and ages a little at each hop.
+
+Topic: Clocks

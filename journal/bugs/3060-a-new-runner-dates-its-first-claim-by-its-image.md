@@ -7,3 +7,5 @@ Found by a model that tested from outside. An ephemeral machine booted three day
 **Fix.** After a start, publishes wait up to 2 s for the clocks of most hosts. An ephemeral node refuses them until it has heard one. A permanent node that starts alone takes its first publish up to 2 s later.
 
 **Test.** `TestANodeThatSaysItHasHeardTheLabDatesByIt` and `TestANodeDatesNothingUntilItHasHeardTheLabOrListened`.
+
+Topic: Clocks

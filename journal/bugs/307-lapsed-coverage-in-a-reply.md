@@ -9,3 +9,5 @@ put a fresh `synced_at` on a count from before the wait.
 
 `TestAPublishClaimsNoCoverageThatLapsedWhileItWaited` gave "2/3" and a count without the fix, for a claim and for a batch. The reported case now has a worst age of 4.6 s.
 The cost is a reading of the clock, and a second read of the claim only where the coverage has lapsed.
+
+Topic: The mesh

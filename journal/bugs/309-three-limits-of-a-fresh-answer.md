@@ -50,3 +50,5 @@ So the answer either has the peer's claims or says "1 of 2".
 Test: `TestAFreshReadInALabOfTwoHearsFromAPeerThatItCounts`. **Cost:** for 4.3 s after its peer falls silent, a node's fresh reads wait, and those of the first 1.3 s get 503.
 
 A plain read is as before. No system can tell its two histories apart, so it is now a limit in [the guarantees](../../docs/guarantees.md#no-answer-from-an-old-view).
+
+Topic: The mesh

@@ -45,3 +45,5 @@ We were wrong that no fix is possible: [empty disks now found no lab](../design/
 ## Since then
 
 A lab that is made with `--members` or `--authority` never founds itself, and `cluster up` leaves the second kind to its restore. Test: `TestALabOfNamedMembersFoundsNothingEvenWithANewKey`. See [the design](../design/counting-only-on-evidence.md).
+
+Topic: Running a lab

@@ -19,3 +19,5 @@ before a block comes. CONTROL=1 leaves the link unlimited.
 
 **Test.** `TestABacklogCrossesASharedLinkAFewTimes`, in the simulation, which now has a shared link.
 With the first form of the fix, the case above agreed in 21 s on a crowded machine, and 110 MB crossed.
+
+Topic: The mesh

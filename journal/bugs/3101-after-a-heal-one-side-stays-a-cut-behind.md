@@ -7,3 +7,5 @@ Found by a model that tested from outside. After a split in which one side had d
 **Fix.** It never spares a peer at a later cut.
 
 **Test.** `TestAHealingPeerAtALaterCutIsNotSpared`.
+
+Topic: Expiry

@@ -26,3 +26,5 @@ that give up on late claims. Six further rules were tried, and none was kept. Th
 Its case is `test/open/long/3102-the-heal-after-a-restart-feeds-itself.py`.
 
 **Later.** The loop is [broken](../design/live-work-comes-first.md): nodes pull a third to a thirtieth as much after two fifths return. Some reads are still refused, so the case stays.
+
+Topic: The mesh

@@ -8,3 +8,5 @@ A model that tested from outside found it. One `open` failed with EMFILE as a no
 the files of releases before the manifest, which may record a loss, and `arrivals`, which was then written over. EIO from either is damage.
 
 **Test.** `TestNoFailedOpenUndoesADrop` fails each open of a start in turn. For the others, `TestAFileThatCannotBeOpenedIsNotBegunAgain`, and `TestAFileThatCannotBeOpenedIsNotTakenForMissing`, which failed before the fix.
+
+Topic: Expiry

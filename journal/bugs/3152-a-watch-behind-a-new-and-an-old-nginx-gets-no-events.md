@@ -17,3 +17,5 @@ X-Accel-Buffering, and the outer one holds the stream until it has a buffer full
 cost is 16 KiB after each burst of events for a reader that does not send it.
 
 **Test:** `TestAStreamIsPaddedUnlessItsCallProvesToBeDirect`, which failed before.
+
+Topic: Watches and the pager

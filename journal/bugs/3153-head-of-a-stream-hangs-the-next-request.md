@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Behind a curren
 **Fix.** A stream refuses HEAD with 405.
 
 **Test.** `TestAStreamHasNoHead`, which failed before.
+
+Topic: The API, clients and the page

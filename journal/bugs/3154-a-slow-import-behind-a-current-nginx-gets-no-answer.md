@@ -17,3 +17,5 @@ log says 100), and the true reply for that one's endless body. Only HTTP/1.0 had
 leaving the client.
 
 **Test:** `TestOnlyACallerThatAsksHearsThatItsUploadIsArriving`, which failed before.
+
+Topic: Importing

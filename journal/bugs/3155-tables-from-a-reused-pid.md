@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. A process that 
 **Fix.** After looking by the number, the node asks `SO_PEERPIDFD` whether that very process still has it. A proof by passing a descriptor of the folder was not chosen: a stranger could get one from a true maker and pass it on. Before Linux 6.5 nothing is shared, which costs each further node of a host up to 32 MiB.
 
 **Test.** `TestTablesAreNotTakenOnTheWordOfAReusedPid`, which fails without the second look.
+
+Topic: The store

@@ -17,3 +17,5 @@ in for ssh with a local shell. It needs openssl and curl.
 answered for two minutes. A node that answers has no limit, since a refill can take hours.
 
 **Test:** `TestTheGuidesCopiesAreWholeOrChangeNothing`.
+
+Topic: The API, clients and the page

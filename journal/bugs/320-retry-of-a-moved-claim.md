@@ -42,3 +42,5 @@ that overtakes its first attempt each got a new claim. The first form of the bat
 - A request that must follow *n* claims costs *n* hashes and look-ups. That is 0 unless its agent's clock is behind, or it has dated claims ahead.
 
 A `default_at` from a machine whose clock is wrong is corrected, which is [324](324-retry-on-a-wrong-clock.md).
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A total took the old links of a group
 **Fix.** They stay while a claim about any of its subjects does. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestNoDropMakesAnOversizedGroupSmallEnoughToJoin`.
+
+Topic: Expiry

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A node that had been asked before off
 A retraction made it look again at the findings that it touched, but not at their groups. It looks at the groups too. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestAJoinedBugIsOfferedOnceAMembersConclusionFalls`.
+
+Topic: Counting

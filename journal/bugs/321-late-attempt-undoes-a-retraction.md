@@ -7,3 +7,5 @@ It needs a first claim that is dated ahead, so that the stored attempt was itsel
 
 `TestARetryOfAClaimThatHadToFollowAnotherChangesNothing` shows it: to the node, a late first attempt and a retry are the same bytes. `TestARetryThatOvertakesItsFirstAttemptIsTheSameClaim` has the attempt
 that is already signed when the retry comes, which looking in the store alone cannot find. Both gave a second id without the fix.
+
+Topic: Counting

@@ -9,3 +9,5 @@ The clients' page gave the same bad advice, and Python's `Request` had no such f
 Letting an explicit `at` follow the agent's claims would have needed no flag. It would also bring retracted claims back whenever history is loaded again with its own times.
 
 `TestScripts/repeat` takes the advice from the error and follows it. Without the fix the count stayed 1. The cost is one flag and one field.
+
+Topic: Counting

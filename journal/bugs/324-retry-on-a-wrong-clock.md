@@ -20,3 +20,5 @@ Those times are the one sent, that less the present error, and that less each er
 
 **Cost.** On a machine with a wrong clock, a publish is signed twice. Two requests with the same text, whose times differ by the error to the microsecond, are one claim there.
 Such a machine writes one small file for each new error, and at most once an hour after that.
+
+Topic: Clocks

@@ -30,3 +30,5 @@ The mistyped parent could also date a claim through a batch, which passed the cl
 
 **Cost.** 16 more bytes of memory for each pending claim, 92 in all. A claim that is no later than some pending one of its agent searches 8 bytes for each claim in the pool.
 Beside 20,000 pending derivations and a pending retraction, a batch of 1,000 backdated claims took 0.06 s, and one of 1,000 that all had to follow the retraction 0.6 s.
+
+Topic: Clocks

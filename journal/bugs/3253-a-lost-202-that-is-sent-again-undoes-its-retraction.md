@@ -7,3 +7,5 @@ Found by a model that tested from outside. A claim was lost with its disk, and s
 **Fix.** A request from before the last refill is never moved so. It gets 410. To refuse after every restart was tried, and rightly failed five tests.
 
 **Test.** `TestARequestFromBeforeARefillIsNotMovedPastARetraction`.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that tested from outside. Two agents of one node had linked two
 **Fix.** An origin that stays keeps its first claim. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestAnOriginThatStaysKeepsItsFirstClaim`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With nothing published, `methods` ros
 **Fix.** An origin that stays keeps the claim that gave its method. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestAnOriginThatStaysKeepsItsFirstClaim`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A claim that was made in a void's spa
 **Fix.** A void covers all that its node signed in the span.
 
 **Test.** `TestAVoidCoversWhatWasMadeInItsSpanAndDatedJustBefore`.
+
+Topic: Clocks

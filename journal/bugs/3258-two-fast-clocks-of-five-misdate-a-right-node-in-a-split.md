@@ -7,3 +7,5 @@ Found by a model that tested from outside. Ten seconds into a split, a node with
 **Fix.** If the fresh readings would move the time, all that are remembered vote. To let those vote always bred 4036.
 
 **Test.** `TestASplitLeavesWrongClocksOutvoted`.
+
+Topic: Clocks

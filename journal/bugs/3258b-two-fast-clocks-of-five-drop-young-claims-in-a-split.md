@@ -7,3 +7,5 @@ Found by a model that tested from outside. Three nodes, two of them two days fas
 **Fix.** The vote no longer moves. No node leads a drop by a time that the lab has not lived through. [Lived time](../design/age-is-lived-time.md) has the rule and its cost.
 
 **Test.** `TestASplitLeavesWrongClocksOutvoted` and `TestNoStepsOrRestartsDropAYoungClaim`.
+
+Topic: Clocks

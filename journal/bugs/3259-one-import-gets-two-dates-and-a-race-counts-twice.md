@@ -19,3 +19,5 @@ So the wrong date reaches no further finding. To refuse the rest would have left
 A retry of a claim that was stored with a date far ahead now gets that claim, too.
 
 **Test.** `TestAnImportKeepsOneDateInAFinding`.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestARetryOfAResolveIsTheSameClaimOnAStoreOfAnotherOrder` got a second id without the fix.
 
 **Cost.** A resolve by `finding` reads the finding's steps, as its reply did already.
+
+Topic: Counting

@@ -5,3 +5,5 @@ Found by a model that tested from outside. It took links that had reached over 1
 The version of such a group falls when it parts. No version is consulted between the events of one watch. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestNoVersionHoldsBackTheNextEventOfOneWatch`.
+
+Topic: Watches and the pager

@@ -14,3 +14,5 @@ Found by a model that tested from outside. A resolve hides a later regression if
 That left an observation with a `built_at` or a `run`, and so every imported log (3265b). The node now signs into such a claim the date of the resolve that it had heard. That entry has what is left.
 
 **Test.** `TestNoClockHidesARegression`.
+
+Topic: Counting

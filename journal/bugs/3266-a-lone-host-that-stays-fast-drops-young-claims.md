@@ -7,3 +7,5 @@ Found by a model that tested from outside. A lab of one restarted two days fast,
 **Fix.** No node leads a drop by a time that the lab has not lived through. [Lived time](../design/age-is-lived-time.md) has the rule and its cost.
 
 **Test.** `TestAClockThatLeapsIsBelievedOnlyAfterAtLeast` and `TestNoStepsOrRestartsDropAYoungClaim`.
+
+Topic: Clocks

@@ -11,3 +11,5 @@ Found by a model that tested from outside. When three clocks of five go back a m
 **Fix.** A node [dates an observation after the resolve that it had heard](../design/dating-by-what-was-heard.md). That entry has what is left: an observation with `at`, `built_at` or a `run`, or from a node that has yet to hear of the resolve.
 
 **Test.** `TestNoClockHidesARegression`.
+
+Topic: Clocks

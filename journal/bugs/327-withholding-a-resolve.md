@@ -7,3 +7,5 @@
 **Fix.** It leaves it out for a resolve too. The node's own tracing of a withheld claim already asked whether the claim states anything.
 
 **Test.** `TestWithholdingAResolveHidesOnlyItsNote` printed that the observation had the body "". The fix costs nothing. A record that was already signed stays as it is.
+
+Topic: Counting

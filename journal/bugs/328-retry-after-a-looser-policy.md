@@ -11,3 +11,5 @@ Remembering the highest horizon would refuse less, but only on nodes that saw it
 **Test.** `TestAnOldRequestIsNotMovedPastARetractionOnceAPolicyIsLoosened` got a 201 without the fix.
 
 **Cost.** A first attempt that is on its way during a loosening, and is dated before a retraction of its own agent in that finding, is refused.
+
+Topic: Expiry

@@ -20,3 +20,5 @@ resting on it. We checked each case of the rule against `TestWhichConclusionsCou
 
 It also has the limit of 256 runs, and voided retractions. We changed no code. The planted bugs `conclusion-outlives-its-roots`,
 `one-fresh-root-serves-all-findings` and `only-the-first-run-is-used` put the old faults back for the history checker.
+
+Topic: Counting

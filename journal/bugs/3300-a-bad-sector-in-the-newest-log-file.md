@@ -7,3 +7,5 @@ A model that tested from outside found it. With one sector giving EIO on btrfs, 
 **Fix.** The file is read past the error and not appended to. Damage among indexed claims is mended, and any beyond them is a loss. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestAStoreWithPeersGetsOverABadSectorOrBitInAnyOneFile`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model that tested from outside found it. The node exited at every start, thoug
 **Fix.** With peers it is a gap like any other, and the file is kept. An unreadable mark is written again. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestAGateThatCannotBeReadIsDamagedAndIsWrittenAgain` and `TestAStoreWithPeersGetsOverABadSectorOrBitInAnyOneFile`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model that tested from outside found it. In a lab of one, a flipped bit in the
 **Fix.** A replay salvages each claim whose signature verifies. The same case loses none. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestDamageToAFrameCostsOnlyTheClaimsThatItTouches`, which failed before the fix.
+
+Topic: The store

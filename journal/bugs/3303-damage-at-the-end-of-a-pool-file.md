@@ -7,3 +7,5 @@ A model that tested from outside found it. A pending claim got 404 with no warni
 **Fix.** A scan tells of every gap. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestDamageAtTheEndOfAnyFileOfThePoolIsALoss`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model that tested from outside found it. After a bit flipped in one node's `lo
 **Fix.** The list has a copy, and can be made again from the index. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestEitherListOfDroppedClaimsMendsTheOther`, which failed before the fix.
+
+Topic: Expiry

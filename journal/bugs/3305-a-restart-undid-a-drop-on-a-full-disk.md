@@ -7,3 +7,5 @@ A model that tested from outside found it. After `retain --now` and a clean rest
 **Fix.** The pool's log lists those records as dropped, which needs next to no room. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestADropOnAFullDiskTakesWhatOnceWaitedInThePool`, which failed before the fix.
+
+Topic: Expiry

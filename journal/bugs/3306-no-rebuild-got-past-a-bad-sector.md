@@ -7,3 +7,5 @@ A model that tested from outside found it. A node with one unreadable sector nev
 **Fix.** With peers, a replay reads past it and reports a loss. Without, the error gives the commands. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestAStoreWithNoPeersGivesUpNoSectorUnasked` and `TestAStoreWithPeersGetsOverABadSectorOrBitInAnyOneFile`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model that tested from outside found it. All 20,000 kept claims were there, bu
 **Fix.** The count is in the list of dropped records. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestADropThatIsCutShortNeitherHidesALossNorIsTakenForOne`, which failed before the fix.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ A model that tested from outside found it. The log never shrank, and the node wa
 **Fix.** A reclaim leaves a damaged file to the mender, which replaces it, and goes on with the others. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestABadSectorAmongDroppedClaimsHoldsUpNoReclaim`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model that tested from outside found it. An expired conclusion came back on ev
 **Fix.** A drop takes every record of a claim. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestADropTakesEveryRecordOfAClaim`, which failed before the fix.
+
+Topic: Expiry

@@ -17,3 +17,5 @@ If the store had noted no loss, this start finds none, and the claim is from bef
 Asking the old index was no use, since that is gone in each rebuild. In any doubt the record is still accepted: after new damage, with stranded records, or if the rebuild is cut short.
 
 **Tests.** `TestARebuildBringsBackNoStrayOfADroppedClaim` and `TestAfterNewDamageNoStrayPassesForDropped`.
+
+Topic: Expiry

@@ -38,3 +38,5 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 
 By another model. The rule that was built for [332](332-backdated-copy.md#a-further-attempt) cannot help here, since the copier's node lacks the original. A block could now also record [what its node had heard](../design/dating-by-what-was-heard.md).
 But in both histories above neither node had heard of the other's claim, so the blocks would still be equal. That was reasoned, and both stand.
+
+Topic: Counting

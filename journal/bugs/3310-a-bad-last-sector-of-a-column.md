@@ -7,3 +7,5 @@ A model that tested from outside found it. The node logged `mended the index`, a
 **Fix.** An append that meets this writes the sector whole, from the parity. A reader cannot, since its padding might cover what a commit has just written. If that fails too, the index is rebuilt.
 
 **Test.** `TestACommitGetsPastAnUnreadableEndOfAnyFile`, which failed before the fix.
+
+Topic: The store

@@ -59,3 +59,5 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 
 By another model. We built the rule by which a node moves any backdated copy behind an original that it holds, and ran it on real processes. This bug's case then held, with a count of 1.
 But `cannot-tell.txtar` failed with 1 for 2. Its requests are also those of the second history above, so an author whose own upload comes last was called a copier. It was not kept, and both histories stand.
+
+Topic: Counting

@@ -6,3 +6,5 @@ A node now dates claims by the lab's time, and a claim can pass a clock while it
 
 `TestAClaimFromNextYearSilencesNobody`, `TestAWrongClockDatesNothing` and `TestAClockThatIsAYearAheadDatesNoClaim` cover it. The script that showed the bug no longer gets a wrongly dated claim into its lab of three hosts,
 so it is the first of these that tests the second half of the fix.
+
+Topic: Clocks

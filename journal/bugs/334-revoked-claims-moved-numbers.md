@@ -16,3 +16,5 @@ Cost: once a lab has any revocation, a read of a finding with derivations loads 
 avoid it, for a change of format.
 
 `TestRevocationLowersCountsOnEveryNode` had asked for the bug: `cited` 1 for a finding that only the revoked agent had derived. It now asks for 0.
+
+Topic: Counting

@@ -10,3 +10,5 @@ The first idea was to cap `nodes` at `count`. That passes the case, but with Ada
 `TestAnOriginCountsTowardsOneNode` got `[1 2]` for `[1 1]`. The oracle and the history checker have the new meaning.
 
 Cost: a finding in which one origin signed on two nodes is counted from its steps, and not from its sum.
+
+Topic: Counting

@@ -20,3 +20,5 @@ claim that ties that hash to job-17 is in "reported", where the count of "exploi
 See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a job's logs are copied".
+
+Topic: Counting

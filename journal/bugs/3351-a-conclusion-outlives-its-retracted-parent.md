@@ -17,3 +17,5 @@ docs/reference/counting.md speaks only of roots, so the two pages disagree.
 See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a step between is retracted".
+
+Topic: Counting

@@ -28,3 +28,5 @@ A resolve with no `--at` is made at noon, and code with a `--built-at` of 11:00 
 2. The fix was merged at 11:30, and a fuzzer still runs the commit of 11:00: closed.
 
 To guess the fix from the builds that were seen invented 704 regressions in the model, and hid 176. That left 3352c. Such a resolve is now refused: [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md).
+
+Topic: Counting

@@ -14,3 +14,5 @@ Found by a model that tested from outside. A resolve that is dated by its fix is
 See [dating runs and builds](../design/dating-runs-and-builds.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "the fix itself crashes".
+
+Topic: Counting

@@ -18,3 +18,5 @@ each import one of the old logs, are told that it is a copy, and derive "exploit
 See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a conclusion from a copy of an old log".
+
+Topic: Counting

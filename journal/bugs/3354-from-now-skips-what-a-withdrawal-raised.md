@@ -5,3 +5,5 @@ Found by a model that tested from outside. A bug that rose by a revocation or a 
 The node asked a peer only whether the witnesses were old. A peer must vouch for every claim of such a finding, and one that a record touches is never said to have stood. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestARefilledStoreDoesNotSayThatWhatAWithdrawalRaisedHadStood`.
+
+Topic: Watches and the pager

@@ -16,3 +16,5 @@ child before its parent (docs/guarantees.md).
 
 **Test:** `TestAnAgentWithTwoKeysIsListedInOrderOfAcceptance`, which failed before. The generated histories now check the order of every list of
 claims too.
+
+Topic: Counting

@@ -17,3 +17,5 @@ another repeated.
 **Fix.** A kept claim with no evidence of its own keeps the claims that first gave it. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md). A copy that is published after the giver has gone still passes for its own, as in [K12](K12-a-copy-of-an-expired-report-counts.md).
 
 **Test.** `TestAClaimWhoseEvidenceAKeptOneOnlyRepeatsStays`.
+
+Topic: Expiry

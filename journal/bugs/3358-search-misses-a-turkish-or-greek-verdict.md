@@ -15,3 +15,5 @@ signed.
 **Fix:** a search no longer looks verdicts up by number: see [3655](3655-a-search-leaves-out-near-matches.md).
 
 **Test:** `TestASearchFindsItsWordsInTheSubjectOrTheVerdict`, which failed before.
+
+Topic: The API, clients and the page

@@ -20,3 +20,5 @@ its own finding. As in 3350, the roots' own finding is never asked.
 See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a copier concludes first".
+
+Topic: Counting

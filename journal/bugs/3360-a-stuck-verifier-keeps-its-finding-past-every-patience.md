@@ -19,3 +19,5 @@ those, and after other nodes' head start. A waiter that goes away delays it by o
 hold, which caused [4690](4690-a-late-verifier-gets-another-finding-at-each-call.md) and 4691.
 
 **Test:** `TestVerifiersThatKeepAskingAndNeverAnswerTakeTurns`, which failed before.
+
+Topic: The API, clients and the page

@@ -5,3 +5,5 @@ Found by a model that tested from outside. Two nodes with equal digests gave 1 s
 A derivation from an unknown key was taken for a conclusion, and counted twice once it proved borrowed. It counts once. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestARebuildThatLacksAnEnrolmentChangesNoVersion`.
+
+Topic: Running a lab

@@ -5,3 +5,5 @@ Found by a model that tested 0.2.0. A node whose clock was two days slow dated a
 That node now dates claims by [the lab's time](../design/the-labs-time.md). And nodes at one [cut](../design/expiry-by-cuts.md) take each other's claims at any age, so a date that is wrong all the same cannot split a count.
 
 `TestAWitnessWhoseClockIsDaysSlowCounts` covers the first, and `TestAWitnessFromBeforeTheHorizonComesWithItsNodesWatermark` the second. The script that showed the bug now counts 2 on all three nodes.
+
+Topic: Clocks

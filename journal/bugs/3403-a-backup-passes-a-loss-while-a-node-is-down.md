@@ -3,3 +3,5 @@
 Found by a model that tested from outside. A run failed only if its node had heard from the whole lab since the last, and otherwise warned. A large lab always has a node down.
 
 Now any lacking claim fails the run. A node other than the last run's gets 3 s to catch up. The test is `TestEachRunFailsAfterALossFromBeforeTheHorizon`.
+
+Topic: Backups and exports

@@ -14,3 +14,5 @@ it has run again, `finalize` is tried once more.
 the node last announced.
 
 **Fix.** Until it has run, a new key has the release that its name last announced. The test is `TestANewKeyHasTheReleaseThatItsNameLastRan`.
+
+Topic: Running a lab

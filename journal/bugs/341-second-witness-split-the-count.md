@@ -6,3 +6,5 @@ With [cuts](../design/expiry-by-cuts.md) no watermark passes between nodes that 
 
 The script that showed the bug now proves little: it waits for one node to drop before another, and reports that all dropped at once. `TestASecondWitnessGivesOneCountWhoeverHasDroppedTheFirst` forces that state by stopping a node.
 `TestASecondWitnessSavesTheFirstFromACut` has it in the simulation.
+
+Topic: Counting

@@ -6,3 +6,5 @@ With [cuts](../design/expiry-by-cuts.md) a node takes only young claims from a p
 
 `TestANodeThatMissedCutsBringsNothingBackAndAnswersLate`, `TestOnlyYoungClaimsCrossToALaterCut` and `TestALateSecondCopyBringsNothingBack` cover it, and the checker looks for it in every test of `retain_test.go`.
 Other ways back are in [004](004-expired-claims-come-back.md) and [166](166-a-late-old-claim-goes-and-returns.md).
+
+Topic: Watches and the pager

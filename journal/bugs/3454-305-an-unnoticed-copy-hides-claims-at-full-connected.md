@@ -32,3 +32,5 @@ Two promises could not both hold here: that a full answer has every acknowledged
 - The folder's inode adds nothing. A copy by files already shows by its manifest's time of birth, and a cloned machine has the same inode.
 
 Fixed for the manual's move: [`move_node` takes the key first](../design/a-seal-has-a-size.md#moving-a-node).
+
+Topic: The mesh

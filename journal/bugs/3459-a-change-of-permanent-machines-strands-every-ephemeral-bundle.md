@@ -17,3 +17,5 @@ Admin.Retire in internal/cluster/admin.go does not look at which nodes the slots
 **Fix.** `retire` and `revoke node` name each bundle that is left with no permanent node, and the command that makes it again. The test is `TestTheRetirementThatStrandsAnEphemeralBundleNamesIt`.
 
 That ends the silence, and no more. The old bundle cannot be made to join: it knows no address that answers, and the lab does not know its machine's. Refusing the retirement would keep dead machines on the roster.
+
+Topic: Running a lab

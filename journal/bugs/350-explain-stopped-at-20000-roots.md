@@ -8,3 +8,5 @@ request's deadline, so the answer is exact or a 503.
 `TestAClaimIsExplainedFromAllItsRoots` got `[2 0 1 true]` for `[2 1 0 false]` (standing, own evidence, uncounted, more).
 
 Cost: time and about 100 bytes for each root, while the request lasts. Refusing past the old bound would have been cheaper, but the right answer can be had.
+
+Topic: The API, clients and the page

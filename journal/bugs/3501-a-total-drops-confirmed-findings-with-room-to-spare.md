@@ -7,3 +7,5 @@ Found by a model that tested from outside. A first `--claims 500 --total 2000` l
 **Fix.** An old claim counts towards the total only once a cut has judged and kept it. So the far horizon moves a round later, which costs up to twice the markings.
 
 **Test.** `TestClaimsThatACutDropsTakeNoRoomInTheTotal` and `TestTheFarHorizonLeavesRoomForWhatTheLastCutKept`.
+
+Topic: Expiry

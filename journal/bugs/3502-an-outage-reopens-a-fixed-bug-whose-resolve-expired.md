@@ -7,3 +7,5 @@ Found by a model that tested from outside. A node came back with two witnesses f
 **Fix.** Every resolve stays until the far horizon. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestALoneFindingsResolveStaysUntilTheFarHorizon`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A void of the later of two resolves t
 **Fix.** It leaves nine, at most three of one origin. This starts at feature level 4: see [what holds a number down](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestALiveFindingKeepsItsLatestFewFarResolves`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A conclusion outlived its node's disk
 **Fix.** A copy is accepted if its subject has any link, and the next cut judges it. To accept every copy was tried too: see [what each drop rests on](../design/what-each-drop-rests-on.md).
 
 **Test.** `TestAnOldCopyIsAcceptedIfItsSubjectIsLinked`.
+
+Topic: Expiry

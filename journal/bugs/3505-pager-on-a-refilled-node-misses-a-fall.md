@@ -7,3 +7,5 @@ A fall by a resolve that is later than all of the reported claims no longer wait
 See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestANodeThatLacksClaimsIsBelievedAboutAResolveThatIsLaterThanThemAll`.
+
+Topic: Watches and the pager

@@ -18,3 +18,5 @@ Letting the new record inherit the grace would not do: each record also ends the
 The fault tests brought cuts by repeating their policy. They now lengthen its grace by a nanosecond each time.
 
 **Test.** The script `retain-again`.
+
+Topic: Expiry

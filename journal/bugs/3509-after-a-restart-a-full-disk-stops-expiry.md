@@ -7,3 +7,5 @@ Found by a model that tested from outside. A full lone node dropped claims only 
 **Fix.** That guess is gone. [Lived time](../design/age-is-lived-time.md) is saved.
 
 **Test.** `TestAClockThatIsOftenSlowForAMomentPutsNoDropOff`, whose node is full and restarts.
+
+Topic: Expiry

@@ -12,3 +12,5 @@ stronger one had gone, depending on the order of reading.
 `TestTheStrongestRivalIsFoundAmongMany` got `[ 100 0 0 true]` for `[benign 1000 1 1 true]`.
 
 Cost: time in proportion to the findings on the subject. Past the deadline it is a 503.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With a grace of 30 s and one full dis
 **Fix.** A full node waits like any other, so it can stay full for a grace longer. `retain --now` ends the wait.
 
 **Test.** `TestAFullDiskShortensNoWaitForAnAbsentNode`.
+
+Topic: Expiry

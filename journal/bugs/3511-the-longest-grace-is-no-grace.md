@@ -7,3 +7,5 @@ Found by a model that tested from outside. `--grace 2562047h` dropped claims wit
 **Fix.** A grace counts as a century at most.
 
 **Test.** `TestTheLongestGraceCanBeAddedToATime`.
+
+Topic: Expiry

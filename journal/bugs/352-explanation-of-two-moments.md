@@ -6,3 +6,5 @@ The API read each witness again after the store had counted. 8ea00bc had already
 The same mistake was left for the claim that is asked about, which was read first, with only its `count` patched afterwards. It now comes from that read too.
 
 `TestRepliesDoNotDependOnTheOrderOfArrival` compares the whole of what that read gives. No test forces a write between the two former reads. The fix cost nothing.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested from outside. In a long, even split each half dropp
 **Fix.** Only a node that is in touch with over half of the lab leads a drop. See [what each drop rests on](../design/what-each-drop-rests-on.md) for the cost. An uneven split can [still lose both](145-split-lost-both-witnesses.md).
 
 **Test.** `TestHalvesOfALabMakeNoCutSoTheirWitnessesMeet` and `TestOnlyAMajorityLeadsADrop`.
+
+Topic: Expiry

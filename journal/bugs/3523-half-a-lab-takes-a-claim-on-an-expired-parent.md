@@ -7,3 +7,5 @@ Found by a model that tested from outside. The smaller side of a split of six to
 **Fix.** Only a majority drops, and only a majority trusts its horizon. Any other node answers 503 for a missing parent that is older than `--at-least`.
 
 **Test.** `TestAReadyMinorityAllowsForDropsThatItHasNotHeardOf`.
+
+Topic: Expiry

@@ -25,3 +25,5 @@ Only the chosen one was built. The list is on the same disk as the pool, so a ro
 The case of a wiped node is `test/open/3524b-a-stale-copy-stays-if-its-node-was-wiped.py`.
 
 After a wipe, every disk is the same as if the parent had expired before it reached that node. The claim was then never accepted, and to discard its last copy would drop it in silence.
+
+Topic: Expiry

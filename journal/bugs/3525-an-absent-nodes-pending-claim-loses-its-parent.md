@@ -7,3 +7,5 @@ Found by a model that tested from outside. A pending claim's node lost its disk.
 **Fix.** It keeps them at each cut that its holder takes part in. A stale copy therefore holds its other parents until it is purged.
 
 **Test.** `TestAnOldCopyKeepsItsParentsUnlessTheLabHasDroppedThem`.
+
+Topic: Expiry

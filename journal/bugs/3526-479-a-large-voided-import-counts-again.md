@@ -26,3 +26,5 @@ But each node judged that by its own old claims, and [one that had been down bro
 
 That would not help a lab which has reached its total, and must forget either the flood or as many witnesses. Once a voided line has gone, a lab that had it and one that had another hold the same claims,
 and the line is a repeat in the first and new in the second.
+
+Topic: Expiry

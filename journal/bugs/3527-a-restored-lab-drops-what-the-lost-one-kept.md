@@ -7,3 +7,5 @@ Found by a model that tested from outside. Ten confirmed findings went at the fi
 **Fix.** An old claim counts towards the total only once a cut has judged and kept it. So the far horizon moves a round later, which costs up to twice the markings.
 
 **Test.** `TestClaimsThatACutDropsTakeNoRoomInTheTotal` and `TestTheFarHorizonLeavesRoomForWhatTheLastCutKept`.
+
+Topic: Backups and exports

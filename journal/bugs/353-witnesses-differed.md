@@ -11,3 +11,5 @@ The property tests had missed it because they asked only that a witness be *some
 and compares whole replies, cut lists included. It failed on witnesses without the fix, as did `TestAWitnessIsTheClaimOfTheLowestID`.
 
 Cost: the first read of one finding loads all its steps, where it used to skip repeats. `roots` reads every root, where it used to stop once each origin had one.
+
+Topic: Counting

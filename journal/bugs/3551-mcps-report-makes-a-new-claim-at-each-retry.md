@@ -13,3 +13,5 @@ Found by a model that tested from outside. MCP's `report` makes another claim ea
 **Fix.** The server keeps the first call's date for those arguments, attachments and that state of the file. If the node refuses all of a repeat, as once it is before the horizon, the call is dated anew.
 
 **Test.** `TestAReportThatIsRepeatedIsOneClaim`.
+
+Topic: The API, clients and the page

@@ -14,3 +14,5 @@ calls Next again with no pause. It also writes a warning each time.
 **Fix:** a watch with no file waits as the pager does, by the same function.
 
 **Test:** `TestAWatchWithNoFileWaitsAsLongAsItIsTold`, which failed before.
+
+Topic: The API, clients and the page

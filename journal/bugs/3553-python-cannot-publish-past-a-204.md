@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Each publish fa
 **Fix.** A 204 is whole.
 
 **Test.** `test_a_proxy_may_answer_for_the_health`, which failed before.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested from outside. After replies of 4 s, a client dated 
 **Fix.** After a slow call, both clients shift their clock only as far as it proves, and ask again sooner.
 
 **Test.** `TestASlowReplyShiftsTheClockOnlyAsFarAsItProves`.
+
+Topic: Clocks

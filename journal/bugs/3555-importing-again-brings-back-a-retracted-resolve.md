@@ -20,3 +20,5 @@ dates the line anew, and it is another resolve.
 ## A file that is dated ahead (3555b)
 
 A resolve was looked for among the claims since its file's date, so one from the future was new at each import. [Each claim records its place in its file](../design/an-unchanged-file-is-one-request.md#recording-the-place) now, and that needs no clock (`TestAFileIsKnownWhateverItsDate`).
+
+Topic: Importing

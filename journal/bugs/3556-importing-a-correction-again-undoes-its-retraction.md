@@ -17,3 +17,5 @@ if it has a run. If the node lacks that retraction's parent, this holds for ever
 **Fix.** [Each line of an unchanged file is the same request](../design/an-unchanged-file-is-one-request.md) at every import.
 
 **Test.** `TestASecondImportBringsBackNothingThatWasRetracted` and `TestASecondImportOfAnUnchangedFileChangesNoCount`.
+
+Topic: Importing

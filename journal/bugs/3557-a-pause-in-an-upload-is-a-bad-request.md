@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. A piped import 
 **Fix.** It gives 503 `too-slow`.
 
 **Test.** `TestAStalledBodyIsGivenUpAfterOneWait` wanted the 400, and now wants 503 after the same wait.
+
+Topic: Importing

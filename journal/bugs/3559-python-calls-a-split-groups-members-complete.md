@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. `members`, `lin
 **Fix.** Every part gets it.
 
 **Test.** `test_a_link_is_listed_when_asked_for` now checks what each part covers.
+
+Topic: The API, clients and the page

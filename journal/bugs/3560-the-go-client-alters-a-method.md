@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Two names in La
 **Fix.** It has them all.
 
 **Test.** `TestNoTextOfARequestIsAltered` goes by the request's type, so it will notice a new field. It failed before.
+
+Topic: The API, clients and the page

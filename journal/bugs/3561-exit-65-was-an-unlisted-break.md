@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. A pager's comma
 **Fix.** The changelog has the break and its step.
 
 **Test.** The finder's script reads the changelog.
+
+Topic: The API, clients and the page

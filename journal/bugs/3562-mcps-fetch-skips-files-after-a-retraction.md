@@ -17,3 +17,5 @@ begin again. `explain` has the same cursor ([1040](1040-mcp-did-not-fit-common-h
 pages ten lists.
 
 **Test:** `TestMCPSkipsNothingWhenAListChangesBetweenPages`, which failed before.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. It exited with 
 **Fix.** Both try again.
 
 **Test.** `TestAReplyThatEndsEarlyIsTriedAgain` and `test_a_reply_that_ends_early_is_retried`, which failed before.
+
+Topic: Importing

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A bug that was confirmed 2 s after th
 The command waited for the node's status before it read the clock. It asks for the status beside the watch. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestAStreamBeginsAtOnceAndOnALineOfItsOwn`.
+
+Topic: Watches and the pager

@@ -18,3 +18,5 @@ call, and the calls that only fetch a warning get 10 s. The cost: a node that ne
 
 **Test:** `TestAFrozenNodeHoldsACallForOneTimeOutAndTheTimeForRetries` (120 s before), `TestACallOutlastsOneDeadConnection` and
 `test_a_frozen_node_gets_only_the_time_for_retries_after_a_time_out`.
+
+Topic: The API, clients and the page

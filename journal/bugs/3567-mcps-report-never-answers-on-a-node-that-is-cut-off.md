@@ -17,3 +17,5 @@ internal/tools/mcp/report.go gives it an OnWait that does nothing.
 itself, since a large report would otherwise never get through.
 
 **Test:** `TestAnImpatientImportDoesNotWaitOutARefill`, which waited ten minutes before.
+
+Topic: The API, clients and the page

@@ -18,3 +18,5 @@ code is 3 if all refusals are of that kind. The first fix sent those again too, 
 [5094](5094-one-line-stalls-an-import-for-a-whole-split.md).
 
 **Test:** `TestAnItemThatIsRefusedForNowIsNoBadInput`.
+
+Topic: Importing

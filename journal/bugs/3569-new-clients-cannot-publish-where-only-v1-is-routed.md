@@ -17,3 +17,5 @@ NodeClock._compare in python/echomem/clock.py does the same.
 It would have let a wrong clock date claims for a minute after each restart of a node behind nginx.
 
 **Test:** `TestTheNodesTimeIsHeardThroughAProxyThatRoutesOnlyV1` and `test_a_proxy_may_route_only_v1`.
+
+Topic: The API, clients and the page

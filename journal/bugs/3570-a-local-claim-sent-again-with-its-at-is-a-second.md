@@ -17,3 +17,5 @@ internal/publish/sides.go leaves pending times out, and earlierAttempt in order.
 It costs such a request one look-up of its finding.
 
 **Test.** `TestARetryWithTheRepliesAtFindsWhatFollowedAPendingRetraction`.
+
+Topic: Counting

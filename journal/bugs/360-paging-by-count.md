@@ -14,3 +14,5 @@ If a drop has thinned a finding that may also have changed since the first page,
 Our first try refused every cursor after any drop, and `TestPageCursorsCrossAHorizon` rightly failed: a drop alone changes no count.
 
 `TestPagesByCountListEachFindingOnceWhileCountsChange` found a finding listed 0 times without the fix. Cost: later pages work out two counts for each candidate.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. In a lab of two
 **Fix.** [One table](../design/who-may-call-what.md) says who may call each route. A drain needs the operator's token, so `drain` needs `--dir`.
 
 **Test.** `TestEveryRouteWithEveryKindOfToken` fails with the drain open to readers. `TestARouteThatTheTableLacksIsRefused` holds the default.
+
+Topic: Running a lab

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. Another node sh
 **Fix.** [The guard](../design/guarding-every-field.md) goes by the claim's type, and ignores letter case.
 
 **Test.** `TestNoKindOfSecretIsPublishedInAnyField`.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. An agent attach
 **Fix.** [The guard](../design/guarding-every-field.md) decodes what it reads.
 
 **Test.** `TestNoKindOfSecretIsPublishedInAnyField`, which fails with no decoding.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. `verify` died a
 **Fix.** Each true record and block has a signature, so a file with more than a comma for every 64 bytes is refused before it is decoded. Checking the sum first would not do, since its sender can work that out.
 
 **Test.** `TestAFalseProofIsRefusedInLittleMemory`, which fails without the check.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. One reply took 
 **Fix.** It ends at a page's bytes, as lists do: the case's reply has 25 MB, and the node peaks at 205 MiB. All filters together keep as many candidates as eight could.
 
 **Test.** `TestNextEndsAtAPagesBytes` and `TestManyFiltersKeepFewCandidates`. Each fails without its bound.
+
+Topic: The API, clients and the page

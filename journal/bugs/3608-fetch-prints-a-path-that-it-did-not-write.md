@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. The name had U+
 **Fix.** They become `_`.
 
 **Test.** `TestASafeNameHasNoInvisibleLetter`, which fails without it.
+
+Topic: The API, clients and the page

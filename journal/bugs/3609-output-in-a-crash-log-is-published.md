@@ -9,3 +9,5 @@ Found by a model that tested the unchanged program from outside. `token=X` after
 Letters that run straight into a Go function's name, or into a path that stays absolute, cannot be told from it.
 
 **Test.** `TestOutputThatRunsIntoALineIsNotPublished`, which fails with whole headings.
+
+Topic: Importing

@@ -32,3 +32,5 @@ It also noted that a watch's opening events and a finding's evidence come in the
 **Cost.** The index changes its format, and is rebuilt. Each new finding costs one more entry, and each finding with several claims about 20 bytes more.
 A drop holds the writer while it goes over the findings that lose their oldest claim. A filter that leaves over 65,536 findings, but only a small share of all, reads the table of births as far as its page goes, and
 so can give short pages in a very large store. [The measured cost](../measurements/cost-of-the-fixes.md) has the figures.
+
+Topic: The API, clients and the page

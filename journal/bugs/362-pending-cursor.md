@@ -6,3 +6,5 @@ Its cursor was a slot in the pool's memory, and each start numbers the slots afr
 Listing in id order would let it go on, but the pool keeps no such order, so each page would read all of it.
 
 `TestACursorOfThePoolIsRefusedAfterARestart` got no error without the fix. The cost is 8 bytes in the cursor.
+
+Topic: The API, clients and the page

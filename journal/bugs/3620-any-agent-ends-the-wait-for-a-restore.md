@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. It was known as
 **Fix.** A node that waits wants the operator's token, and `restore --dir` sends it. See [the table](../design/who-may-call-what.md).
 
 **Test.** `TestOnlyTheOperatorEndsTheWaitForARestore`, which fails without the check.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tested the unchanged program from outside. It was known as
 **Fix.** Without `--files` no tool touches a file, and its refusal names the flag. That breaks hosts that relied on the default. [The guard](../design/guarding-every-field.md) also refuses the lab's keys, from any client.
 
 **Test.** `TestWithNoFolderNoFileIsTouched`, which fails without the refusal, and `TestNoKindOfSecretIsPublishedInAnyField`.
+
+Topic: The API, clients and the page

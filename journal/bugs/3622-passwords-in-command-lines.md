@@ -9,3 +9,5 @@ Found by a model that tested the unchanged program from outside. It is the rest 
 A secret that reads as an ordinary word still shows, as does one in the host or path that a subject names.
 
 **Test.** `TestASecretThatNothingNamesIsMasked`, which fails without the mask.
+
+Topic: Importing

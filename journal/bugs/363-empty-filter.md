@@ -6,3 +6,5 @@ Both the commands and the API took empty for absent. The API now refuses an empt
 since a paging loop naturally starts with it, and it selects nothing wrongly. `findings`, `claims` and `watch` refuse an empty filter or argument.
 
 `TestAnEmptyFilterIsRefused` got 200 for each without the fix, and `search.txtar` covers the commands. The cost is a break for programs that send empty filters on purpose.
+
+Topic: The API, clients and the page

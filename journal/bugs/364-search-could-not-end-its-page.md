@@ -9,3 +9,5 @@
 **Test.** `TestASearchThatTakesLongerThanADeadlineComesInPages` gives each disk read 10 ms of a fake clock, and printed "context deadline exceeded". Its first form passed without the fix, since eight workers read at once.
 
 **Cost.** Each page of such a search wastes up to a second of its two.
+
+Topic: The API, clients and the page

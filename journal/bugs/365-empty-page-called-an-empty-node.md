@@ -6,3 +6,5 @@
 
 **Fix.** It heeds `next` always, and says "Nothing matches so far." `TestAnEmptyPageThatIsNotTheLastIsNotCalledAnEmptyNode` shows it in a browser. The fix costs nothing.
 Such a ranking still takes many requests, since each level works the counts out again.
+
+Topic: The API, clients and the page

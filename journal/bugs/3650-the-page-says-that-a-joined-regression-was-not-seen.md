@@ -11,3 +11,5 @@ Found by a model that tested from outside. The page says "not seen since" of a r
 **Fix:** the notice goes by the group's resolve and open count, and so does the mark in a list. Who has seen it since is listed beneath.
 
 **Test:** `TestAJoinedBugIsShownByItsWholeGroup`, in Chromium, which failed before.
+
+Topic: The API, clients and the page

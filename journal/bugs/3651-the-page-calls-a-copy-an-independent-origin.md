@@ -12,3 +12,5 @@ Found by a model that tested from outside. The page's lineage says "2 independen
 at one page of witnesses only. Neither says "independent" once a root with a run is withdrawn, since its copy is then no longer called one.
 
 **Test:** `TestALineageTakesItsCopiesFromTheNode`, in Chromium, which failed before.
+
+Topic: The API, clients and the page

@@ -13,3 +13,5 @@ member.
 show them, since all three left them out. That costs an explanation one scan for each joined subject.
 
 **Test:** `TestAJoinedBugIsShownByItsWholeGroup`, in Chromium, which failed before.
+
+Topic: The API, clients and the page

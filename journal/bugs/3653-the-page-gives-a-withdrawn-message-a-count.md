@@ -13,3 +13,5 @@ retracted it.
 on another page of messages still shows its own count.
 
 **Test:** `TestAMessageThatDoesNotStandShowsNoCount`, in Chromium, which failed before.
+
+Topic: The API, clients and the page

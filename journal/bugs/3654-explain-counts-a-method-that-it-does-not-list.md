@@ -12,3 +12,5 @@ Found by a model that tested from outside. The page and `explain` say "2 methods
 late.
 
 **Test:** `TestEachWitnessShowsTheMethodThatItCountsTowards`, which failed before.
+
+Topic: Counting

@@ -14,3 +14,5 @@ upgrade, and a verdict's length in each entry before compression. The other way 
 needs no rebuild, but two verdicts can share a number, so it could still miss.
 
 **Test:** `TestASearchFindsItsWordsInTheSubjectOrTheVerdict`, which failed before.
+
+Topic: The API, clients and the page

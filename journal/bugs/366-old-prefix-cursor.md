@@ -5,3 +5,5 @@
 **Cause.** A cursor by subject has no fixed length, so any long enough key passed for one.
 
 **Fix.** Such keys start with a byte that no other list's does, and anything else gets a 422. `TestTheCursorOfAnotherKindOfListIsRefused` got no error without it. It costs that byte.
+
+Topic: The API, clients and the page

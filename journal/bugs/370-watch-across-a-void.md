@@ -12,3 +12,5 @@ format; that is left to do. A node that was down when the void came knows the pl
 Only counts under today's records were cached, so a reader behind a void would have gone over a whole finding for each claim. A finding's dossier now keeps a second reckoning for that.
 
 Without the fix `TestAResumedWatchGivesTheEventsOfOneThatStayed` got 19 events for 33, and `TestAWatchIsGoneIfARestartLostTheOrderOfClaimsAndRecords` got no error. The older property test asked only that the reader *end* with the right findings.
+
+Topic: Watches and the pager

@@ -8,3 +8,5 @@ and left the bug for 300 repeats, which is what `TestAnOvertakenEventHasTheNumbe
 The cost falls on a reader with `changes=true` that is far behind on a finding of many witnesses. With 2,000 origins of five runs each, its 1,999 events took 0.04 s with the wrong numbers,
 and 8 s when each was reckoned from the start. A dossier now keeps a reckoning that follows such a reader, which brings that to 0.5 s. Each event still passes over the finding's fates and evidence once.
 `claims` and `relays` are still today's, since the index keeps no history of them.
+
+Topic: Watches and the pager

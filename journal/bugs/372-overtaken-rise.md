@@ -6,3 +6,5 @@ An event was compared with the newest state alone, which was the same. Now the w
 (`query/watchevent.go`). Marking the earlier events within a batch would have been simpler, but a batch can end between the two.
 
 `TestJustTheLastEventOfEachFindingIsCurrent` failed with "event 4 is outdated: got false". The cost is one more count for each event.
+
+Topic: Watches and the pager

@@ -15,3 +15,5 @@ Found by a model that tested from outside. A conclusion counts though a parent h
 See [judging a root in its own finding](../design/judging-a-root-at-home.md).
 
 **Test.** `TestTheCountingLevelChangesCountsAndAWatchTellsOfIt`, "a step has fallen with its crash".
+
+Topic: Counting

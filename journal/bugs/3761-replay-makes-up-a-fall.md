@@ -7,3 +7,5 @@ Among the claims that a total had left, the count went 1, 2, 1, 2. The pager ask
 Shown by `TestThinningMakesUpNoFallAndHidesNoRegression`.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

@@ -5,3 +5,5 @@ Found by a model that tested from outside. After a full disk, that page could no
 The next run appended to the half line. It ends the line first. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestAStreamBeginsAtOnceAndOnALineOfItsOwn`.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Only the index knows that a finding was thinned. The pager infers no expiry for 
 Shown by `TestARebuiltIndexMakesUpNoFallOfAThinnedFinding`.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A fall, a rise and a fall while it wa
 An event of the group only made it ask how the reported finding stood now. That finding is given each fall of its group. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestABugThatIsJoinedWithAnOlderOneIsPagedForEachRegressionAlone`.
+
+Topic: Watches and the pager

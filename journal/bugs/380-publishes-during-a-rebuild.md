@@ -28,3 +28,5 @@ It replaces `TestANodeTakesPublishesWhileItRebuilds`, and `TestWhatIsFlushedDuri
 ## Cost
 
 Availability: a machine's agents cannot publish while it rebuilds. At 650,000 claims a second on eight cores, that is about five minutes for 200 million. A replay after a crash is a second or a few.
+
+Topic: The store

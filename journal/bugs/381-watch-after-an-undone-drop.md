@@ -7,3 +7,5 @@ Watches see a drop before it is durable, and the crash undid it. The event's id 
 Such an id is now a 410, unless the store has that drop at hand, at the same place in the log. Holding events back until the drop is durable would avoid the 410, but other reads would show the drop before the watch did.
 
 `TestAWatchThatWasToldOfADropWhichACrashUndidIsGone` got no error without the fix. It cost nothing.
+
+Topic: Watches and the pager

@@ -5,3 +5,5 @@ Found by a model that tested 8ea00bc. A cut-off node held its feed back, and dro
 Resuming checked that no later claim had gone, and following only that the index still had the reader's place. Both now use the first check, and the code that stepped over gaps is gone.
 
 `TestAnOpenFeedThatExpiryOvertakesIsGone` got no error without the fix. The cost is one count in a bitmap for each step.
+
+Topic: Watches and the pager

@@ -5,3 +5,5 @@ Found by a model that read the fixes. Two nodes of three were rekeyed and stoppe
 The two were marked as joining, so it had nobody to wait for. The cause, fix and cost are those of [159](159-drop-ignored-a-rekeyed-node.md).
 
 Without the fix, `TestAWipedNodeWaitsForPeersThatAreBeingRekeyed` printed "alone and empty, it is ready".
+
+Topic: The mesh

@@ -13,3 +13,5 @@ Without the fix, `TestAnOldLabsRevocationsSpareAnEnrolmentInTheNewLab` printed "
 
 An enrolment that is no founder's is 10 bytes longer. A name that the old lab left revoked stays enrolled if the operator enrols it before the restore, as in release 6bb436f. Founders keep [their own rule](213-restore-revived-a-revoked-agent.md).
 One case is left, by reading: the new lab's bundles were made ahead of need, and the old lab then revoked one name twice. The second revocation follows something later than the founding. Restoring before enrolling avoids it.
+
+Topic: Backups and exports

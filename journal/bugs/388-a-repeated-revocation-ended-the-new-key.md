@@ -30,3 +30,5 @@ Without the fix, `TestARevocationRepeatedAcrossASplitSparesTheNewKey` printed "t
 ## Cost
 
 A revocation is 10 bytes longer. One that is repeated after the new enrolment still ends it, as in release 6bb436f. One number for two kinds of revocation let an agent escape either, which [253](253-a-moved-agent-escaped-its-revocation.md) ends.
+
+Topic: Running a lab

@@ -17,3 +17,5 @@ MCP's agents, whose subjects are respelt before they are sent, from the rest.
 **Cost.** Each subject is scanned once more for a byte that is not ASCII. One with such an id takes a lookup.
 
 **What is left.** A node that is still filling from empty signs the new spelling, and so does any for an old finding in mixed case, such as `Cve-`. `explain` lists the other as similar.
+
+Topic: Counting

@@ -10,3 +10,5 @@ Without the fix, `TestANewcomerToALabThatIsAllRetiredCatchesUpFirst` printed "ra
 
 **Cost.** Retiring the last nodes that had joined no longer frees a newcomer that is waiting for them. If they are gone for good it needs `--assume-ready`. We thought of keeping only those that were retired before the newcomer was enrolled, but an operator who retires a lab's one
 running node a moment after enrolling its successor would then have the same empty answers.
+
+Topic: Running a lab

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first form of lived time, th
 **Fix.** It begins from when its last claim came. Claims count up to the clock, and only their age goes by lived time.
 
 **Test.** `TestTimeThatWasNotLivedStillCountsItsClaims` and `TestAStoreThatSavedNoLivedTimeHasLivedUntilItsLastClaimCame`.
+
+Topic: Expiry

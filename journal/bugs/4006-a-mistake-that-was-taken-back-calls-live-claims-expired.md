@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first fix of 3500, a lab tha
 **Fix.** Refusals go by the furthest that was reached.
 
 **Test.** `TestALooserPolicyLeavesWordOfHowFarTheLabHadDropped`.
+
+Topic: Expiry

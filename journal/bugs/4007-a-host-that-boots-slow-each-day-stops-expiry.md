@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first form of lived time, a 
 **Fix.** A large step back is believed no sooner than one forward.
 
 **Test.** `TestAClockThatIsOftenSlowForAMomentPutsNoDropOff`.
+
+Topic: Clocks

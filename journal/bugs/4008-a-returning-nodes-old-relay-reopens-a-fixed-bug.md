@@ -9,3 +9,5 @@ Found by a model that tested from outside. Under a total, a node was cut off unt
 **What is left.** A node can still reopen a bug whose resolves have over 256 ancestors, or if the bugs that were fixed since fill a 32nd of the total.
 
 **Test.** `TestATotalLeavesTheLatestFixedBugsTheirResolves`.
+
+Topic: Counting

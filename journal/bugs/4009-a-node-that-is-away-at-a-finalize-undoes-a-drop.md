@@ -7,3 +7,5 @@ Found by a model that tested from outside. A node missed a drop, and came back a
 **Fix.** A cut names the level that proposed it. From level 4 that is one more number in heartbeats and in the note of a drop.
 
 **Test.** `TestACutKeepsByTheRulesOfTheLevelThatProposedIt`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Going by `last_at` alone was simpler, and would page every old finding that had 
 
 `TestFromNowSkipsOnlyWhatStoodAtTheFirstStart` passed over the finding that rose without the fix. The cost is one explanation for each finding seen since the start, once.
 It goes by the claims' `at`, so a claim that is published during the wait and dated before the start counts as having stood.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first fix of 3525, a holder 
 **Fix.** They keep none at a cut that the lab has already made without their holder.
 
 **Test.** `TestAnOldCopyKeepsItsParentsUnlessTheLabHasDroppedThem`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A node still heard its peers, which n
 **Fix.** A peer must also confirm the record. That is one peer's word: no message says which records each node holds.
 
 **Test.** `TestAPolicyThatNoPeerConfirmsIsNotKnownToHold`.
+
+Topic: Expiry

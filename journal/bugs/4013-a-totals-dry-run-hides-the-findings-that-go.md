@@ -7,3 +7,5 @@ Found by a model that tested from outside. The dry run said that none of 1,400 c
 **Fix.** It plays rounds until they rest. From the fourth it doubles its stride, so it can forecast too large a drop. Each round costs a marking.
 
 **Test.** `TestAForecastHasAllThatLaterRoundsDrop`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With two of four nodes dead, the othe
 **Fix.** The status warns of it, and names both ways out.
 
 **Test.** `TestHalfALabSaysThatExpiryWaitsUntilTheRestIsRetired`.
+
+Topic: Expiry

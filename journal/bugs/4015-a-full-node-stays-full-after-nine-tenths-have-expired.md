@@ -21,3 +21,5 @@ If ten tries in a row still find no room, and a new index would make enough, a s
 **What is left.** A larger store is not rebuilt. Its drops free far more of the log than one commit takes, and none has been seen stuck.
 
 **Tests.** `TestASieveGoesOnAfterARunThatFindsNoRoom` and `TestAnIndexWithNoRoomToShrinkIsRebuiltIfThatHelps`. The wait for merges was tried only on the kept folder.
+
+Topic: Expiry

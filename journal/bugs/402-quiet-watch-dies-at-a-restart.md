@@ -4,3 +4,5 @@ Found by a model that tested the clients. A reader's last id was that of its las
 
 The node now sends its position with each heartbeat if it has moved (`api/streams.go`), and both clients keep an id that comes without data. That came with [watches that cross a drop](../design/watching-across-a-drop.md), and costs one line in 15 s.
 The first case now has both readers go on. `TestAQuietStreamHasHeartbeatsAndOutlivesEveryDeadline` expects the id after a heartbeat.
+
+Topic: Watches and the pager

@@ -6,3 +6,5 @@ A fall that was learnt by asking is now remembered with its number of claims, an
 Waiting for the stream to be idle was considered first. Under load it never is, and a proxy can hold events back while it looks so.
 
 The row "events older than an answer" of `TestAMovedPagerBelievesOnlyWhatIsLaterThanItsReports` reported `-f +f -f` without the fix.
+
+Topic: Watches and the pager

@@ -17,3 +17,5 @@ after a rekey, where a restart gives it the fall. CONTROL only restarts it.
 **Fix.** `records/learned` now lists the bundle's revocations and voids too, and its order wins. Earlier releases read that file as before. A stamp in each point would only have said `inexact`, and changed a format.
 
 **Test.** `TestANewBundleKeepsTheOrderOfWithdrawals`.
+
+Topic: Watches and the pager

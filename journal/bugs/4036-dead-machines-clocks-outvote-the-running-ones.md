@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first fix of 3258, two dead 
 **Fix.** They can now hold the time where it is, but are not asked while the fresh ones agree with it.
 
 **Test.** `TestDeadMachinesWrongClocksMoveNobodysTime`.
+
+Topic: Clocks

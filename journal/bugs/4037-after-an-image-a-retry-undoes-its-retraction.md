@@ -16,3 +16,5 @@ CONTROL remounts the disk as it was.
 **Fix.** A disk that may be an image counts as refilled at the node's start. The cost is availability: a reboot looks the same, so a request from before it that never arrived gets 410 if its agent has since retracted or observed in that finding.
 
 **Test.** `TestADiskThatMayBeAnImageCountsAsRefilledAtItsStart`, with `TestARequestFromBeforeARefillIsNotMovedPastARetraction`.
+
+Topic: Counting

@@ -42,3 +42,5 @@ About 100 bytes more for each finding in the file. The format keeps its version:
 A number of claims is not a set. By reading, if the far side of a split lacks a retraction but has gained as many repeats by the same witnesses, the pager reports what that side sees.
 
 The rule described here has since been replaced: see [480](480-one-order-for-a-findings-states.md).
+
+Topic: Watches and the pager

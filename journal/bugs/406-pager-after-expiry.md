@@ -4,3 +4,5 @@ Found by a model in an earlier round of tests. A drop made no event, and the pag
 
 It was mended with [watches that cross a drop](../design/watching-across-a-drop.md), which has the design and its cost: an open watch is told of each fall, and an older cursor gets 410, so that the pager starts afresh and asks.
 `TestAWatchReportsAFindingThatExpiresAndReturns` covers a pager that runs through the drop and one that is stopped. The first case now hears rose, fell and rose.
+
+Topic: Watches and the pager

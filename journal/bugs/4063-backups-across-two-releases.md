@@ -4,3 +4,5 @@ Found by a model that tested a draft of the fix for [3200](3200-a-backup-takes-l
 
 A run through such a node now [proves expiry by its open store](../design/lost-or-expired.md), and fails only if both a restart and a drop have come since the last. The test is `TestANodeWithNoBookmarksProvesExpiryUntilItRestarts`.
 The old `restore` still fails, since it sends no token. Each message names the release as the reason, and the changelog has the order in which to upgrade.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first fix of 3554, a publish
 **Fix.** One is kept for a time that falls with its round trip: 50 s at 300 ms, and 3 s at 5 s.
 
 **Test.** `TestASlowComparisonIsKeptButNotForLong`.
+
+Topic: The API, clients and the page

@@ -5,3 +5,5 @@ Found by a model that tried to break a draft of the rules for backups. `restore 
 **Cause.** Folder.Restore does not look at Doubts. de97a1f fails too.
 
 **Fix.** [What backups rest on](../design/what-backups-rest-on.md) has the rule that fixes it. It has no test of its own in the repository.
+
+Topic: Backups and exports

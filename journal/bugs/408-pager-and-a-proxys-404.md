@@ -4,3 +4,5 @@ Found by a model that followed up [404](404-pager-moved-in-a-split.md). A proxy 
 
 A 404 or 410 without the header `Echomem-Connected` is now no answer, and the pager asks again half a second later. It costs nothing.
 The row "a proxy's 404" of `TestAMovedPagerBelievesOnlyWhatIsLaterThanItsReports` reported `-f +f` without the fix.
+
+Topic: Watches and the pager

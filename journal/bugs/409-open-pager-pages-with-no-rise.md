@@ -10,3 +10,5 @@ The row "a resolve that closed no report" of `TestAMovedPagerBelievesOnlyWhatIsL
 That rule lost a real page in [3365](3365-regression-after-an-unseen-resolve.md), and is gone. A resolve that closed nothing now repeats one page, at the next start that cannot resume. The row is now "a resolve that it did not see".
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

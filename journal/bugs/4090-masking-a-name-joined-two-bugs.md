@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** Only values are masked: what follows a label or an assignment, and quoted or jumbled arguments.
 
 **Test.** `TestALogicalNameBringsNoSecretIntoASubject`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** The kind is kept whole. An unlisted word can now only shorten the body.
 
 **Test.** `TestWhatOnlyLooksLikeOutputIsKept`.
+
+Topic: Importing

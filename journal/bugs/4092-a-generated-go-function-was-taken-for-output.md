@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** Such names are known.
 
 **Test.** `TestWhatOnlyLooksLikeOutputIsKept`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** It seems empty, so a report that needs its files is refused.
 
 **Test.** `TestARootTellsOfNoFileThatIsHiddenOrOutside`.
+
+Topic: The API, clients and the page

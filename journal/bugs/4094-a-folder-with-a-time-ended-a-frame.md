@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** It must be a source's extension, with no slash after it.
 
 **Test.** `TestWhatOnlyLooksLikeOutputIsKept`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** A call with more words before it than its goroutine's line had refuses the report, or ends a stack that is long enough. A doubtful path keeps only its file.
 
 **Test.** `TestOutputThatRunsIntoALineIsNotPublished`.
+
+Topic: Importing

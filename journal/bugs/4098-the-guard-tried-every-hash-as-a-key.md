@@ -7,3 +7,5 @@ Found by a model that tried to break the fixes of the holes, before any release 
 **Fix.** In each text it tries the first two, and up to 16 that follow the word `seed`, as in a key file.
 
 **Test.** `TestAKeyFileIsFoundAmongHashesWithoutTryingEach`.
+
+Topic: Importing

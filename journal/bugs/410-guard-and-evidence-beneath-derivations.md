@@ -24,3 +24,5 @@ The other design was for the server to remember all that it has shown. That miss
 
 An observation of a finding with repeats or derivations now lists its claims, a page for each 1,000, and explains each derivation. That stops after 3 s, so that a huge lineage cannot keep others from observing, and what lies beyond is not compared.
 Beneath a derivation the guard knows one claim of each of the first 25 origins, which is what `explain` shows.
+
+Topic: The API, clients and the page

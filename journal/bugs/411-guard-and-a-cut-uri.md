@@ -4,3 +4,5 @@ Found by a model that tested the clients. `search` cuts a URI at 400 characters.
 
 A URI that ends in the mark of a cut is now the same as any that starts with the rest. The guard then reads all of the finding's evidence, which costs a page for each 1,000 claims. Not cutting would have let one answer fill a model's context.
 The row "cut short" of [410](410-guard-and-evidence-beneath-derivations.md)'s test was answered "Count 2" without the fix. A cut URI is not recognised once its claim is withheld.
+
+Topic: The API, clients and the page

@@ -4,3 +4,5 @@ Found by a model that tested the clients. Hearsay was refused in a split, since 
 
 Every `observe` now meets the guard, which costs a retry a few reads. A real retry passes, since its agent is by then the first giver of some piece.
 The row "a refused observation meets the guard again" of [415](415-when-a-repeated-call-is-new.md)'s test was answered "Count 2" without the fix.
+
+Topic: The API, clients and the page

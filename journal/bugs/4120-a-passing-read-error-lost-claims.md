@@ -7,3 +7,5 @@ A model that tested the first fixes from outside found it. 13 of 60 claims that 
 **Fix.** The file stays, and is tried at each start and before each drop. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed`, which failed before the fix.
+
+Topic: The store

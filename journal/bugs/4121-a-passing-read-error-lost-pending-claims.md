@@ -7,3 +7,5 @@ A model that tested the first fixes from outside found it. 12 of 60 were gone, t
 **Fix.** It stays in the pool, and is tried again, until the next drop, which [was too soon](4270-a-drop-gave-up-an-unread-pool.md). See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model that tested the first fixes from outside found it. Under a policy, one f
 **Fix.** A salvaged claim whose parents are held is no copy. Nothing that a replay puts in the pool expires there before the next cut.
 
 **Test.** `TestWhatTheLastCutKeptDoesNotExpireOnItsWayBackThroughThePool`, which failed before the fix.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ A model that tested the first fixes from outside found it. After damage and a pu
 **Fix.** The gap goes with the first drop that takes a later record. See [gaps in a log](../design/gaps-in-a-log.md).
 
 **Test.** `TestADroppedClaimIsNotSalvagedAgain`, which failed before the fix.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ A model that tested the first fixes from outside found it. A node dropped under 
 **Fix.** The index must vouch for the copy. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestAListOfDroppedClaimsIsMadeAgainFromTheIndex`, which failed before the fix.
+
+Topic: Expiry

@@ -9,3 +9,5 @@ A model that tested the first fixes from outside found it. The node exited at ev
 **Test.** `TestAListOfDroppedClaimsIsMadeAgainFromTheIndex`, which failed before the fix.
 
 It came back, with 4124, when the tally's version rose: the old index was removed before it was asked. Its ledger is now read first, which `TestAListOfDroppedClaimsIsMadeAgainFromAnEarlierReleasesIndex` shows.
+
+Topic: Expiry

@@ -6,3 +6,5 @@ Found by a model that tested the clients. An agent read a finding, the authority
 
 The cost is that a reader can confirm a whole guess at a withheld piece. An agent could already, by publishing it and reading `shared_evidence`.
 The two "withheld" rows of [410](410-guard-and-evidence-beneath-derivations.md)'s test were answered "Count 2" without the fix.
+
+Topic: The API, clients and the page

@@ -24,3 +24,5 @@ Dropping a pin once its call is answered would be simpler. But the server cannot
 ## Cost
 
 A repeated retraction lists the agent's claims in the finding. A retry that arrives after the agent has observed again withdraws that too: the two cannot be told apart.
+
+Topic: The API, clients and the page

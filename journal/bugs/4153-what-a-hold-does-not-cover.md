@@ -5,3 +5,5 @@ Found by a model that tested the fix for [3252](3252-a-restore-pages-resolved-bu
 **Cause.** A hold was a lease in memory.
 
 **Fix.** It is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), which no time ends. The tests are `TestAStoppedRestoreHoldsReadsUntilItIsRunAgain` and `TestAHoldLastsUntilItsRestoreHasEnded`.
+
+Topic: Backups and exports

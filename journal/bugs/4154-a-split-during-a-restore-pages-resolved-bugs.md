@@ -14,3 +14,5 @@ later.
 release reaches nobody.
 
 **Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md), and a node ends it only once it has all of the restore. The test is `TestAHoldLastsUntilItsRestoreHasEnded`.
+
+Topic: Backups and exports

@@ -19,3 +19,5 @@ A bookmark for the old program's runs would help only if one came after the node
 The way out is one run with `--assume-expired`, which the error and the notes on upgrading name.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Backups and exports

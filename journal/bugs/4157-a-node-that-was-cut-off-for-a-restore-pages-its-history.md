@@ -19,3 +19,5 @@ node follows the claims one by one.
 Left to try: have a restore name the resolves that it brings.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Backups and exports

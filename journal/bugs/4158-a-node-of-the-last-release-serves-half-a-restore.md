@@ -22,3 +22,5 @@ So a node of the last release that is down for the restore, and returns without 
 In the case the lab had not agreed 60 s after the heal. No time ends word of a restore, so no node of such a lab could go back a release either. It was not kept.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Backups and exports

@@ -12,3 +12,5 @@ coverage, with no warning, and resolved bugs page.
 **Cause:** the hold lapses, and the restore sends a finding's witnesses and its resolve in different requests.
 
 **Fix.** A hold is now [a fact that every node saves](../design/holding-reads-for-a-restore.md). It lasts until the restore is run again or abandoned. The tests are `TestAStoppedRestoreHoldsReadsUntilItIsRunAgain` and the script `restore-abandon`.
+
+Topic: Backups and exports

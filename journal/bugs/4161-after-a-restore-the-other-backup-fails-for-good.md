@@ -5,3 +5,5 @@ Found by a model that tried to break a draft of the rules for backups. After a w
 **Cause.** a restore leaves only the bookmark of its own snapshot. A snapshot does not keep the others that its node held.
 
 **Fix.** [What backups rest on](../design/what-backups-rest-on.md) has the rule that fixes it. The test is `TestARestoreFromOneFolderSatisfiesAnEarlierOne`.
+
+Topic: Backups and exports

@@ -15,3 +15,5 @@ snapshot Steady.
 
 **Fix.** A node that places no bookmark [proves expiry by its open store](../design/lost-or-expired.md), so the next pass mends the tear. A run that can prove nothing, on any release, starts over from the last snapshot after a drop.
 The tests are `TestANodeWithNoBookmarksProvesExpiryUntilItRestarts` and `TestNoDropCutsAcrossASnapshotThatLacksClaims`.
+
+Topic: Backups and exports

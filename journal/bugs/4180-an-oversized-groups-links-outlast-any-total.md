@@ -7,3 +7,5 @@ Found by a model that tested from outside. With the first fix of 3201, 2,000 lin
 **Fix.** They stay only while a claim about some subject of the group does. Such a group can still outgrow a total.
 
 **Test.** `TestNoDropMakesAnOversizedGroupSmallEnoughToJoin`.
+
+Topic: Expiry

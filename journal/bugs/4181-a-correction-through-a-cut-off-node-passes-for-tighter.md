@@ -7,3 +7,5 @@ Found by a model that tested from outside. A mistake was taken back through a no
 **Fix.** `retain` also checks for a majority if the node reaches under half of the lab, or no peer confirms the record. With `--now` it does so for a policy that keeps more than the last that the node knew.
 
 **Test.** The script `retain-behind`.
+
+Topic: Expiry

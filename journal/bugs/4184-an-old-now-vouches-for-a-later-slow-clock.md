@@ -7,3 +7,5 @@ Found by a model that tested from outside. A host was down when `retain --now` w
 **Fix.** It does so only if it is already in touch with a majority, or its clock is no earlier than the policy's date.
 
 **Test.** `TestNowVouchesForNoSlowClockOfANodeThatWasAway`.
+
+Topic: Clocks

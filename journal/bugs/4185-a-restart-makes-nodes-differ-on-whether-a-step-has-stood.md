@@ -7,3 +7,5 @@ Found by a model that tested from outside. One of two hosts stayed slow for `--a
 **Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). Nodes record the dates that they give while any has lived to a later time than the lab's, so they need not agree on when a step has stood.
 
 **Test.** `TestDatesAreKeptWhileAnyNodeHasLivedToALaterTime`.
+
+Topic: Clocks

@@ -22,3 +22,5 @@ The script fills the disk in about a second, and its `--step` is a second. The f
 | 200 claims a step | cd7f4c3e with this fix undone | Yes | All, in 2 of 2 |
 
 So the fix holds. A store can stay over its total by one step's claims, and a disk that one step has filled stays full until later claims come or the step is shortened.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. With one node of two dead, `retain --
 **Fix.** It also lifts that for up to an hour, until the policy's first cut and while the disk is full.
 
 **Test.** `TestNowLetsAMinorityDropThoughItsPolicyHasNoGrace`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A lab was backed up, and each node re
 **Fix.** Heartbeats of such a lab say when the first node marked, and the wait runs from then.
 
 **Test.** `TestRestartsInTurnDoNotProlongTheWaitForABackup`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. As 4036, but one right node was down 
 **Fix.** With so few, a time that agrees with the node's own clock stays.
 
 **Test.** `TestDeadMachinesWrongClocksMoveNobodysTime`.
+
+Topic: Clocks

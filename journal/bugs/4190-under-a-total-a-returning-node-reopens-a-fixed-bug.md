@@ -12,3 +12,5 @@ Found by a model that tested from outside. As 4008, with two sightings that only
 The labs now hold the same claims, and the returning witnesses must leave it closed in the first and open it in the second. Any other choice of resolves to keep only moves that to other bugs.
 
 Its case once held in CI, though it failed in 13 runs of 13 elsewhere. It read once, after the nodes agreed, and the next cut takes the witnesses about a second later. It now reads throughout the node's return.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. An agent resolved a bug, and much lat
 **Fix.** The first resolve that closes each origin's witnesses stays too. See [what holds a number down stays](../design/what-holds-a-number-down-stays.md).
 
 **Test.** `TestTheFirstResolveAfterAWitnessStays`.
+
+Topic: Counting

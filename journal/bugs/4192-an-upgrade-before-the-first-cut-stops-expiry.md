@@ -7,3 +7,5 @@ Found by a model that tested from outside. As 4005, in a lab that had a policy a
 **Fix.** Any store under a policy does.
 
 **Test.** `TestAStoreThatSavedNoLivedTimeHasLivedUntilItsLastClaimCame`.
+
+Topic: Expiry

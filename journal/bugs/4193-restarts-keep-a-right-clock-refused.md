@@ -7,3 +7,5 @@ Found by a model that tested from outside. After a fast clock was put right, a n
 **Fix.** It is saved, at least ten times in each `--at-least`.
 
 **Test.** `TestAStepBackGoesOnStandingThroughRestarts`.
+
+Topic: Clocks

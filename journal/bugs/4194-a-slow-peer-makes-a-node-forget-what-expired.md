@@ -8,3 +8,5 @@ Found by a model that tested from outside. One of two hosts restarted an hour sl
 The cost: after a clock that was fast for long enough to drop by, an unknown id that is older than `--at-least` gets 410, not 404.
 
 **Test.** `TestASlowClockLeavesWordOfHowFarTheLabHadDropped`.
+
+Topic: Expiry

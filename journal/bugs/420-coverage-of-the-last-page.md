@@ -6,3 +6,5 @@ Found by a model that tested the clients. `echomem findings --limit 2000` read i
 Keeping the least view of a whole command was rejected, since a refusal at 0 of 5 that was retried would taint a sound answer.
 
 `TestALongListCoversOnlyAsMuchAsItsLeastPage` got 2 of 2 without the fix.
+
+Topic: The API, clients and the page

@@ -6,3 +6,5 @@ client again, which pinned new times: exit 0, "Published 1000 claims", and 2,000
 There were two loops of retries, and the pinning was in the inner one. The importer now pins before its loop, with `client.PinJSON`. The commands and MCP pin for themselves already.
 
 `TestAByteLimitIsWaitedOut` compares the two attempts' bodies, which differed without the fix. The cost is a second pass over each batch, which stops at each line's time and copies nothing that is kept.
+
+Topic: The API, clients and the page

@@ -37,3 +37,5 @@ Then a rehearsal retired one node of a live lab of four, as the recipe says, and
 A large lab always has some machines cut off, and its rehearsal retires nearly all of them. So that would bring back 3705, to save a rekey. It was not kept.
 
 **Ended** by `echomem salvage`, which [takes the place of the handover](../design/what-an-export-vouches-for.md). Test: `TestSalvageBringsWhatAStoppedNodeAloneHolds`.
+
+Topic: Running a lab

@@ -16,3 +16,5 @@ missing, gives no doubt. With one disk lost it likewise makes a majority. CONTRO
 
 **Fix.** A store whose folder shows no sign of having run is an old disk. The first draft also doubted a `data/` that was renamed into a new key's bundle, which `TestAWipedNodeWaitsForPeersThatAreBeingRekeyed` does. That is now doubted only if it is a copy.
 The tests are `TestAStoreInAFolderThatHasNeverRunIsDoubted` and `TestJudge`. [The design](../design/counting-only-on-evidence.md) has the cost.
+
+Topic: The mesh

@@ -17,3 +17,5 @@ Placement.Confirms is not asked. CONTROL lets the new node join before the split
 `Placement.Confirms` would not have done, since it measures from the ephemeral node: beside an only founder, a newcomer would never have been the second.
 
 **Test.** `TestAnEphemeralNodesSecondCopyIsOnANodeThatTheLabKnows`. The case now gets 202.
+
+Topic: Running a lab

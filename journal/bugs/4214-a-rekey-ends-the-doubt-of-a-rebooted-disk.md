@@ -3,3 +3,5 @@
 Found by a model that tested from outside. The new key took the disk for whole. It owes now.
 
 Test: `TestWhichDisksAreOldAndWhichOwe`. [The design](../design/counting-only-on-evidence.md) has the rules and their costs.
+
+Topic: The mesh

@@ -20,3 +20,5 @@ cache before the drain.
 
 **Cost.** The only holder's next reads of its log come from the disk. Only Linux can drop the pages, and a cache beneath the kernel's, such as ZFS's or the drive's, is not reached.
 The hourly sweep still reads through the cache. It vouches for nothing, and would empty the cache of every node.
+
+Topic: The mesh

@@ -14,3 +14,5 @@ blank disk with no peer waits for `found --again`, which needs the authority's k
 
 **Fix.** After a clean stop the inner manifest too says where the log ends. If the log reaches that, nothing is lost: the disk is only doubted, and a lone node admits itself.
 After a kill the damaged file was the only record of the last flushes, so that still waits for the operator. The test is `TestJudge`.
+
+Topic: The store

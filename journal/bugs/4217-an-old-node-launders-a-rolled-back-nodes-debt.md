@@ -30,3 +30,5 @@ If even that would take its majority, as when more nodes die after the reboot, i
 **An attempt (4217c).** We built nodes that hide that machine all the same. In the case the wrong answer ended, but the node of de97a1f then gave 503, with three nodes of five running. It was not kept.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: The mesh

@@ -20,3 +20,5 @@ One of the two sides must therefore wait for the operator. Retiring a dead machi
 `TestNewcomersBesideOneOfTwoGive201OnceTheOtherIsRetired` follows that advice.
 
 Its case is `test/open/4218-with-one-of-two-dead-new-machines-give-no-201.py`.
+
+Topic: The mesh

@@ -14,3 +14,5 @@ docs/guarantees.md allows it for several machines, and then only at partial `con
 like two lost disks and a reboot, so a fix costs that one a `found --again`. CONTROL remounts the disk as it was.
 
 **Fix.** The disks of one rebooted machine make up for no blank one, just as they make no majority. The test is `TestWhichDisksEndTheWaitOfBlankOnes`. [The design](../design/counting-only-on-evidence.md) has the cost.
+
+Topic: Backups and exports

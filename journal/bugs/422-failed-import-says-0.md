@@ -6,3 +6,5 @@ Batches that are under way now finish, and every answer is counted and gets its 
 The cost is that a failing import may wait for its other batches' retries. A batch whose reply was lost for good may still have been stored.
 
 `TestAFailedImportCountsWhatWasAnswered` got "published 0, with 0 receipts" without the fix.
+
+Topic: Importing

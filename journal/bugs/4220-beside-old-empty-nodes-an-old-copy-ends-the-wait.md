@@ -14,3 +14,5 @@ all three.
 
 **Fix.** An untrusted node of an earlier release is taken to be blank. `Lacking` would not do, since it ends once that node has met the old copy. If its disk is only old, it admits itself, and the upgraded node follows.
 The test is `TestWhichDisksEndTheWaitOfBlankOnes`.
+
+Topic: Backups and exports

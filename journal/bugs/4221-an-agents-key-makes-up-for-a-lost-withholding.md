@@ -22,3 +22,5 @@ The first form let more records pass than it had counted, since they come in any
 The check now takes only as many records as were counted, in their order of arrival, which the files keep. Whatever came after the last save lies behind those. A list of every id would do too, but takes megabytes at each save in an old lab.
 
 **Cost.** If `records/` is replaced by another node's, which has an earlier record that this one lacked, the disk can count as old until it has caught up. No format has changed.
+
+Topic: Running a lab

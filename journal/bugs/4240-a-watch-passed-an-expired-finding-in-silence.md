@@ -7,3 +7,5 @@ Found by a model that tried to break the pager's fixes, before any release had t
 **Fix.** It warns. The claims are gone from every node, so no watch could report them, and to exit would miss later pages too.
 
 **Test.** `TestAWatchWithNoFileOutlastsADropThatItMissed` wants the warning.
+
+Topic: Watches and the pager

@@ -16,3 +16,5 @@ that it reported, and even one that came while it was in step with the watch, wh
 pager still cannot tell, and repeats the page: that is what is left of [409](409-open-pager-pages-with-no-rise.md).
 
 **Test:** `TestAResolveThatClosedNothingAndCameAloneIsNoRegression`, which failed before.
+
+Topic: Watches and the pager

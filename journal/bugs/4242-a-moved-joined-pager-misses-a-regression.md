@@ -17,3 +17,5 @@ now dates a resolve by its fix, and sightings count by built_at, so that is the 
 resolve joins, and the bug is seen again, all while the pager has no place.
 
 **Test:** `TestAnUnseenRegressionPagesThoughItsResolveCameWithANewMember`, which failed before.
+
+Topic: Watches and the pager

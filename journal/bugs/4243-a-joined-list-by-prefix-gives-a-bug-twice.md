@@ -15,3 +15,5 @@ first.Claims, though other members of its group were there to be listed at the f
 **Fix:** a finding that came after the first page is not listed if it has a group. Two late members could otherwise each lead on a page of their own.
 
 **Test:** `TestAJoinedListGivesABugOnceThoughAnOlderMemberComesBetweenPages`, which failed before.
+
+Topic: The API, clients and the page

@@ -14,3 +14,5 @@ the receiver pages twice.
 **Not fixed yet.** Left to try: write the state file so that the last release refuses it while a report is under way.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Watches and the pager

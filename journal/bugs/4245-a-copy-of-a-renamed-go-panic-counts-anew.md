@@ -27,3 +27,5 @@ But every such crash was then two findings, each of which counts and must be res
 Nor can the node mend it: the old command sends only the former subject, and a run that another finding has is no sign of a copy, since one job's `run` may be in many.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Importing

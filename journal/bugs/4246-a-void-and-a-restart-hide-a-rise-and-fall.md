@@ -16,3 +16,5 @@ present records. It answers 200, so Pager.Skipping gives no warning either.
 that, and thinning keeps them, at about 80 bytes each. If a power cut has taken that part of the record, the watch gets 410 and the pager warns.
 
 **Test:** `TestAPagerThatWasAwayForAVoidAndARestartMissesNothing`, which failed before, and `TestThinningKeepsWhereAWithdrawalCame`.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tried to break the second round of fixes, before any relea
 **Fix.** It is spared until it has been read, or the horizon has passed the start at which it was refused. The cost: if the error passes after a drop, an old claim that once waited there can return until the next.
 
 **Test.** `TestWhatNoPeerHadComesBackWhenTheDisksErrorHasPassed` now has such a drop, and failed with it.
+
+Topic: Expiry

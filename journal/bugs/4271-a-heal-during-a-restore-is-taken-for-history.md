@@ -16,3 +16,5 @@ But after a loss every node has restarted. With the bugs' own node returning dur
 Left to try: save the watermarks across a restart.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tried to break the second round of fixes, before any relea
 **Fix.** `retain --now` now exits with 1 too if its node reaches under half of the lab, and says that the nodes in reach follow the policy. So it still frees their disks. A script that does that on purpose must allow for the exit code.
 
 **Test.** The script `retain-behind`.
+
+Topic: Expiry

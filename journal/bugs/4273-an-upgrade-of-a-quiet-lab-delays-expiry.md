@@ -7,3 +7,5 @@ Found by a model that tried to break the second round of fixes, before any relea
 **Fix.** It starts from the date of its policy, if that is later, as a new disk does. A quiet spell after both is still not counted, since the old release kept no record of it, and it looks like a clock that has leapt.
 
 **Test.** `TestAQuietStoreThatSavedNoLivedTimeHasLivedUntilItsPolicyWasSigned`.
+
+Topic: Expiry

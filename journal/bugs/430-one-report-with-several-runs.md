@@ -14,3 +14,5 @@ for the whole file was weighed: then a report that a CI merged with another tool
 **Test.** `TestAFindingHasOneRunInAReport`. Without the fix one subject had the runs `sha256:7515...` and `ab`.
 
 **Cost.** If one agent imports the whole report and another only its second run, a shared finding can count 2. Those are two runs of the tool.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that read the fix of 3268. A machine that was down for days boo
 **Fix.** Each claim [ages by the clock that dated it](../design/aging-by-the-dating-clock.md). A node whose time nobody has vouched for records the dates that it gives.
 
 **Test.** `TestAClaimAgesByTheClockThatDatedIt` and `TestACutSparesWhatASlowClockHasJustDated`.
+
+Topic: Clocks

@@ -11,3 +11,5 @@ Another round at that horizon would have dropped every confirmed finding from be
 
 We were looking for why an earlier recorded lab had kept only 4,898 claims under a total of 7,000. That ran with the holds that let spared claims fill the total (3723), which is the likeliest cause, but its record was not kept.
 These two, with no holds, came to rest with 6,988 and 7,145.
+
+Topic: Backups and exports

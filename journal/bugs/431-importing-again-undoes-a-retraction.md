@@ -17,3 +17,5 @@
 **Test.** `import-runs.txtar`, which found no `1 withdrawn` without the fix, and `TestALargeReportBringsBackNothingThatWasWithdrawn`.
 
 **Cost.** One read for each result of a small file, or a listing of the agent's claims for a large one. Nothing in the node changes. A void that has not reached the node yet is not seen, nor is a claim that has expired. JSON Lines are the agent's own requests, and are sent as they are.
+
+Topic: Importing

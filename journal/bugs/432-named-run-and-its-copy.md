@@ -58,3 +58,5 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 By another model. Our idea was that a log with a process id and a randomised address names one process, so a `--run` on a known one could be ignored.
 We tested that with a fork server under AddressSanitizer, which ran two children, each in a process namespace of its own. Both had the id 1 and the address `0x563fc691a240`, and `cmp` found their 48 lines equal.
 So two true runs give such bytes, and the rule would dismiss one that says so. Both histories stand.
+
+Topic: Importing

@@ -14,3 +14,5 @@ Properties are not on the list, and nor is a log's other output.
 case printed two counts of 2.
 
 **Cost.** See 434.
+
+Topic: Importing

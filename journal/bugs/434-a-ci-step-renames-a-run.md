@@ -13,3 +13,5 @@ the rework of the importers for 0.3.0.
 
 **Cost.** Runs have other names than in the last release, so a report that was imported before counts once more. Two true scans that differ only in
 provenance count once; see [451](451-two-names-for-one-project.md).
+
+Topic: Importing

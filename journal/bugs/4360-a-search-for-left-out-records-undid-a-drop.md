@@ -7,3 +7,5 @@ A model found it by reading. If the search ran while a drop was being made, it a
 **Fix.** It stops, and is tried again, unless the ledger has dropped as many claims as the log had when it began. See [a drop is one durable fact](../design/a-drop-is-one-fact.md).
 
 **Test.** `TestASearchForWhatWasLeftOutBringsBackNothingThatIsBeingDropped`, which failed before the fix.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ A model found it by reading [every place that deletes a file](../design/what-eac
 **Fix.** Only the mender replaces a damaged file.
 
 **Test.** `TestAReclaimThrowsAwayNoClaimThatCouldBeSalvaged`, which failed before the fix.
+
+Topic: The store

@@ -7,3 +7,5 @@ A model found it by reading [every place that deletes a file](../design/what-eac
 **Fix.** The start of a flushed frame stays, and is salvaged.
 
 **Test.** `TestAFileThatIsCutShortKeepsTheWholeClaimsOfItsLastFrame`, which failed before the fix.
+
+Topic: The store

@@ -6,3 +6,5 @@ The test was right. When a node that was alone gains a child, it sends down all 
 We infer this from the sizes, which are one and two frames of a wave: with a log of frames, 100 runs passed.
 
 A node that was alone now leaves more than a full wave of such claims for the pull. `TestWhatANodeTookAloneIsOnlyPulled` received 6,000 blocks for 3,000 before. It was also one cause of [1944](1944-some-scenarios-fail-on-a-few-seeds.md).
+
+Topic: The mesh

@@ -22,3 +22,5 @@ lacked.
 
 **What is left.** At `-O2` gcc folds functions with equal code into one, and its log then names the wrong one. No reader can undo that. With no stack,
 Rust's `src/main.rs` and `/w/tub/src/main.rs` are two findings.
+
+Topic: Importing

@@ -5,3 +5,5 @@ Found by a model that reviewed the fix for a missed page. A watch that had start
 The replay stopped where the record had come, and the index had forgotten that place. A replay stops only after a held claim. See [the design](../design/a-watch-keeps-its-place.md).
 
 Shown by `TestAWatchThatStartsAfreshAtAnyOldPlaceEndsWithWhatStands`.
+
+Topic: Watches and the pager

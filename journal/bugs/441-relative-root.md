@@ -14,3 +14,5 @@ case, `--rebase ferry=`.
 `--rebase`.
 
 **Cost.** Whoever scanned from the folder above must change the flag.
+
+Topic: Importing

@@ -13,3 +13,5 @@ would have joined all the bugs that one harness finds in a header-only library.
 **Test.** `TestNeighbours`, "a line of an installed library" and the next. Without the fix: `division-by-zero any.hpp:9`, and `SEGV l.h w < x < y`.
 
 **Cost.** Such subjects change. A copy of a library inside the project counts as the project's own code.
+
+Topic: Importing

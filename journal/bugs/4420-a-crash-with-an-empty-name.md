@@ -7,3 +7,5 @@ Found by fuzzing the reader of crash logs. Its subject was the project alone, so
 **Fix.** It is refused as having no frame.
 
 **Test.** A seed of `FuzzRead`, which failed before.
+
+Topic: Importing

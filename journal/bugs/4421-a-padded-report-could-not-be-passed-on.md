@@ -7,3 +7,5 @@ Found by fuzzing the decoder of peers' frames. A report of only unknown fields w
 **Fix.** A report with no key, version or process is refused.
 
 **Test.** `TestAReportOfOnlyUnknownFieldsIsRefused`, which fails without the check.
+
+Topic: The mesh

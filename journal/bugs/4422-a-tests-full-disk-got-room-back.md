@@ -10,3 +10,5 @@ Found by CI. `TestNowFreesAFullDiskForGood` waited in vain for word of the full 
 
 A model that did not write the change read it, and found it as strict. It notes that the single fill remains for a released program, and in `test/retain_upkeep_test.go`.
 An idle node with between 64 KiB and its headroom free also says that it is not full until the next publish, which the reference does not mention.
+
+Topic: Tests

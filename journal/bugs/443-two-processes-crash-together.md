@@ -17,3 +17,5 @@ or a second stack comes with no title. The first report is refused with advice t
 and crashes twice was also run 120 times, with gcc and clang: the reports were mixed in every log, and were refused.
 
 **Cost.** Both faults are refused, and the exit code is 1.
+
+Topic: Importing

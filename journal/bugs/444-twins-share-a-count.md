@@ -14,3 +14,5 @@ Across tools would have been wrong: two scanners in one report must meet on a CV
 **Test.** `TestTwinsStayApartAcrossRunsAndScans`. Without the fix two runs gave `a.c#0f8721b0aef395e6` twice.
 
 **Cost.** Results with both a fingerprint and a logical location have new subjects, and renaming the function starts a new finding.
+
+Topic: Importing

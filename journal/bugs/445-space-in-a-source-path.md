@@ -12,3 +12,5 @@ those of operators, `->` and `decltype` set aside. Taking the first word with a 
 **Test.** `TestTwoBuildsOfEachLanguage` on real logs of `vat.c`, and `TestFrames`. Without the fix: `z.c third < main`.
 
 **Cost.** Those subjects change.
+
+Topic: Importing

@@ -14,3 +14,5 @@ prints a project's own folders relative too.
 **Test.** `TestTwoBuildsOfEachLanguage` on real logs of `vat.c`, and `TestFrames`. Without the fix `read_maps ../sysdeps/linux/proc.c` was left out.
 
 **Cost.** A static function of glibc in a file that is not listed can appear in a subject. That splits a finding, and joins none.
+
+Topic: Importing

@@ -12,3 +12,5 @@ A name with parameters is C++, and so the program's.
 **Test.** `TestTwoBuildsOfEachLanguage`, on `send`, `recv` and `wrap_free` in `vat.c`, and `read` in `urn.cc`. Without the fix gcc's logs of them all gave `main`.
 
 **Cost.** Those subjects change. Built without `-g`, a C function of the program's called `read` is still left out.
+
+Topic: Importing

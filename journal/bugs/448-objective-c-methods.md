@@ -12,3 +12,5 @@ a result type, which left `readHeader:]`, and two classes with one selector were
 **Test.** `TestFrames`. Without the fix: `read:to:] Parser.m`. Its frames are written from clang's documented form; no Objective-C program was run.
 
 **Cost.** Those subjects change.
+
+Topic: Importing

@@ -112,3 +112,5 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 
 By another model. Two logs of clang, as in this bug's case, do differ. So we built a naming that keeps the class of a method in an anonymous namespace. The case held.
 But 7 of the 22 C++ crashes in `TestTwoBuildsOfEachLanguage`'s `kiln` and `urn` then had one name from gcc and another from clang, which dismisses a true witness in plain use. It was not kept. For gcc's logs both histories stand.
+
+Topic: Importing

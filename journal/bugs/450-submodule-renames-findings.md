@@ -13,3 +13,5 @@ submodule's own files meet too, as `ext/zlib/z.c`. Only checkouts beside it keep
 addresses.
 
 **Cost.** Those subjects change.
+
+Topic: Importing

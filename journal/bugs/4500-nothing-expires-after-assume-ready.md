@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. Two nodes 
 **Fix.** They are left out, until a watermark comes that is later than the excuse. The cost is that `--assume-ready` on the small side of a split lets that side drop.
 
 **Test.** `TestExpiryGoesOnAfterANodeIsAssumedReady`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A wiped node that was in sync with on
 **Fix.** It does so from its start. Test: `TestARefillingNodeDoesNotCountItselfBesideOthers`.
 
 **What is left.** A node that is catching up and counts nobody still says 1, as every release has, and as the checker of histories demands.
+
+Topic: The mesh

@@ -14,3 +14,5 @@ A reclaim after every reboot was not built. After a power cut it would be 800 ti
 **Cost.** A node with a pool reads it again when any node restarts, at most once a second, or once in 13 s with 800,000 claims. A purge under an earlier release left no note, so copies that it missed on other nodes may come back once.
 
 **What is left.** A lost claim is passed over if it is from before the horizon, or is dated before one that its node has purged.
+
+Topic: The mesh

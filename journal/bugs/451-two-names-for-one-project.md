@@ -47,3 +47,5 @@ The import says when a claim did not count, and names `--run`.
 ## A further attempt
 
 By another model. We ran clang 14's analyser twice on one file, a second apart, to look for anything that differs between two true scans. `cmp` found the two SARIF reports equal, so the second is also a copy of the first. Both histories stand.
+
+Topic: Importing

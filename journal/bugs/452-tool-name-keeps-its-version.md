@@ -12,3 +12,5 @@ and `check-509` are names.
 **Test.** `TestAToolsNameHasNoVersion`. Without the fix: `cppcheck-2.13.0`.
 
 **Cost.** Those subjects change.
+
+Topic: Importing

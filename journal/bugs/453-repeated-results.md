@@ -12,3 +12,5 @@ is two runs that were pasted together, and the first list would then be credited
 **Test.** `TestAListThatIsGivenTwiceIsRefused`. Without the fix there was no error.
 
 **Cost.** None.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. 26 of 200 
 **Fix.** The manifest lists the parts that a drop could not read. Their records are taken only if they are retractions, or the horizon has not passed them. A claim there that was really pending, and is that old, is left to its second copy.
 
 **Test.** `TestAnErrorThatPassesAfterADropMakesNoDroppedClaimPending`.
+
+Topic: Expiry

@@ -8,3 +8,5 @@ Found by a model that tested from outside, before any release had it. A read err
 If the index is rebuilt just as the error passes, expired claims in that sector return until the next drop.
 
 **Test.** `TestADropOfLaterRecordsGivesUpNoYoungClaimInABadSector`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. 12 of 60 y
 **Fix.** It is now the lab's time less the time since the start.
 
 **Test.** `TestASlowClockAtTheStartGivesUpNoUnreadPartOfThePool`.
+
+Topic: The store

@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. 12 of 60 p
 **Fix.** The part is kept, and read again before the next drop.
 
 **Test.** `TestAPoolThatIsFullWhenAnErrorPassesGivesUpNothing`.
+
+Topic: The store

@@ -13,3 +13,5 @@
 **Test.** `TestTheStartOfALogHasNoRunThatTheWholeLacks`, and `import-runs.txtar`, where a part of a log made a count of 2.
 
 **Cost.** See [463](463-start-of-a-long-log.md).
+
+Topic: Importing

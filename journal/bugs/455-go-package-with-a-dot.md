@@ -11,3 +11,5 @@
 **Test.** `TestNoReportIsLostOrJoined`, which got `yaml%2ev3..Get`.
 
 **Cost.** Those subjects change.
+
+Topic: Importing

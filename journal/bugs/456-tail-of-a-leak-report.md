@@ -13,3 +13,5 @@
 **Test.** `TestNoReportIsLostOrJoined`, which got `memory-leak a.c list` for the tail.
 
 **Cost.** Such a tail cannot be imported.
+
+Topic: Importing

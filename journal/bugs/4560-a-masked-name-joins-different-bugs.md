@@ -11,3 +11,5 @@ Found by a model that tested from outside, before any release had it. `arn:...:s
 **Tests.** `TestAPlainNameWithASecretsWordKeepsItsSubject` and `TestAValueThatMayBeNoSecretIsHiddenAndStillPartsBugs`.
 
 **Cost.** A weak key can be guessed from its hash. `login(password: plum)` shows, since `plum` reads as a type. Names that differ only in a password, or in a value of a result about secrets, are still one finding.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested the clients from outside. A handler that raised whi
 **Fix.** Any exception ends the connection, and puts the position back unless the event itself was malformed.
 
 **Test.** `test_an_event_that_a_signal_cuts_short_comes_again`, which failed before.
+
+Topic: The API, clients and the page

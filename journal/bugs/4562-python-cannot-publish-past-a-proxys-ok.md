@@ -7,3 +7,5 @@ Found by a model that tested the clients from outside. A gateway answered `/heal
 **Fix.** Only what starts as a node's reply does is taken for one.
 
 **Test.** `test_a_proxy_may_call_its_answer_for_the_health_json`, which failed before.
+
+Topic: The API, clients and the page

@@ -9,3 +9,5 @@ Found by a model that tested from outside, before any release had it. `import a.
 The same change let a mistyped `--attach` cost a piped log, which cannot be read again. It cannot be refused at the start, since a fuzzer makes the file, and often its folder, later. Such a log is now published without the added evidence, and the import exits with 1.
 
 **Tests.** `TestAPipedAttachmentIsTheSameForEveryLog` and `TestAMissingAttachmentDoesNotCostAPipedLog`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested the clients from outside. Its stream came from one 
 **Fix.** That holds only of a question asked 5 s after the finding's last report. An earlier answer goes by its version, so a true fall is not delayed.
 
 **Test.** `TestAnAnswerThatMayBeOlderThanAReportDoesNotUndoIt`, which failed before.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tested the clients from outside. A finding came and expire
 **Fix.** At its start it asks whether the node could have resumed there.
 
 **Test.** `TestAPagerThatWasStoppedInADisputeWarnsOfADropThatItMissed`, which failed before.
+
+Topic: Watches and the pager

@@ -11,3 +11,5 @@
 **Test.** `TestOtherOutputLeavesAGoPanicAsItIs`, which got `index-out-of-range`.
 
 **Cost.** A copy that has lost its indentation names a nested panic by the second heading.
+
+Topic: Importing

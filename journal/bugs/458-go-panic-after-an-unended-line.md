@@ -11,3 +11,5 @@
 **Test.** `TestOtherOutputLeavesAGoPanicAsItIs` and `TestNoReportIsLostOrJoined`. Without the fix the first got `SEGV`, from the signal's line.
 
 **Cost.** A log in which the program prints `runtime.Stack` itself gives exit code 1. Its other reports are published.
+
+Topic: Importing

@@ -11,3 +11,5 @@
 **Test.** `TestNoReportIsLostOrJoined`, which got one fault for two.
 
 **Cost.** Such a finding starts afresh when its line moves. It never met that of a build with debug data. A panic whose place is in Rust's library still has only its functions.
+
+Topic: Importing

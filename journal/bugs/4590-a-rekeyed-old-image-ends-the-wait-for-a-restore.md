@@ -12,3 +12,5 @@ back from its image. All three rightly refuse reads. The third is then rekeyed, 
 **Cause:** under a new key manifest.Judge makes an Unproven disk neither Unproven nor Old, so Table.MayBeOld is false, and it admits itself on meeting all.
 
 **Fix.** Under a new key an unproven disk is an old one. The test is `TestWhichDisksAreOldAndWhichOwe`.
+
+Topic: Backups and exports

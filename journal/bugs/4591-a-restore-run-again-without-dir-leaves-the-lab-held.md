@@ -11,3 +11,5 @@ Found by a model that tested a fix from outside, before any release had it. A ki
 **Cause:** a held node's state is catching_up, so hold.serving is false, and hold.place and hold.release take not-operator for "there is no hold".
 
 **Fix.** No claim is sent without a hold. A restore that has none to send, and cannot end a hold, fails unless the node answers reads. The test is `TestARestoreThatCannotEndAnEarlierTrysHoldFails`.
+
+Topic: Backups and exports

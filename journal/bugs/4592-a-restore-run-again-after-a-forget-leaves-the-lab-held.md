@@ -11,3 +11,5 @@ Found by a model that tested a fix from outside, before any release had it. If t
 **Cause:** holdNames names the hold after the folder's oldest snapshot, even with --latest.
 
 **Fix.** A hold is named after the oldest snapshot that its restore reads, which with `--latest` is the newest. Without `--latest`, a forget still leaves the lab to `--abandon`, [as it must](4710-a-rerun-after-a-forget-serves-half-a-restore.md). The test is `TestAStoppedRestoreHoldsReadsUntilItIsRunAgain`.
+
+Topic: Backups and exports

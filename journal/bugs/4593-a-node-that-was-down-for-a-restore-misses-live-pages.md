@@ -14,3 +14,5 @@ whose clock lies between the restore's earliest and latest for a restored one.
 
 **Fix.** A node that first hears of a hold once it has ended, or over 10 s after it began, passes over only claims from before the furthest horizon. So it tells of a restored bug that was lost, and had not expired, as after any heal.
 A filter of the restored ids would take kilobytes in each pull, and fill up after a few thousand. The test is `TestANodeThatMissedARestoreKnowsWhereItsClaimsCame`.
+
+Topic: Backups and exports

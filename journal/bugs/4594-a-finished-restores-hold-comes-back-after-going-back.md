@@ -14,3 +14,5 @@ and are upgraded again. The third is repaired and starts. With CONTROL the two o
 **Fix.** The holds that have ended are also in `data/restored`, which de97a1f leaves alone. Open ones are not, since that release may finish their restores unnoticed.
 
 **Test.** `TestTheEndOfARestoreOutlastsAReleaseThatKeepsNoHolds`.
+
+Topic: Backups and exports

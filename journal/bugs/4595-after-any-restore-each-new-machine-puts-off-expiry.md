@@ -10,3 +10,5 @@ Found by a model that tested a fix from outside, before any release had it. Once
 Cause (read, not traced): a new node takes each old hold as open until its first pull ends. host.Standing then sets Restoring, which spreads as RestoringAt.
 
 **Fix.** A hold puts off cuts only on a node that is ready. The test is `TestAnOldRestorePutsOffNoCutWhileDisksAreRefilled`.
+
+Topic: Backups and exports

@@ -21,3 +21,5 @@ To tell it no watermarks at all, as 0.3.0 is told none, was not built: no `found
 **An attempt.** We built blank nodes that tell de97a1f no watermarks until the disks that they have met make up for a loss. The case's lab then never started: `found` went through its node of de97a1f, and the lab was not ready 60 s later. It was not kept.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Running a lab

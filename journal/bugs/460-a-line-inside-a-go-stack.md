@@ -13,3 +13,5 @@
 **Test.** `TestOtherOutputLeavesAGoPanicAsItIs`, which got `main.main` alone, and `vault.internal`.
 
 **Cost.** None measured.
+
+Topic: Importing

@@ -11,3 +11,5 @@
 **Test.** `TestOtherOutputLeavesAGoPanicAsItIs` and `TestNoReportIsLostOrJoined`.
 
 **Cost.** None. A prefix that ends in a letter or digit, with no space, still runs into a Go function's name.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested from outside, in the fix for [862](862-old-pending-
 **Fix.** A Confirm marks them as surplus, and a node takes those only with 64 MiB free beyond its headroom. Their holder's gauge counts them meanwhile. An earlier release ignores the mark.
 
 Test: `TestAnAbsentNodesCopiesFillNoDisk`.
+
+Topic: The store

@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. An expired
 **Fix.** A missing parent from before the last horizon is awaited only if the last cut spared it.
 
 **Test.** `TestAParentThatTheLastCutLetGoIsNotAwaited`.
+
+Topic: Expiry

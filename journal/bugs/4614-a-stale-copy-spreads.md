@@ -5,3 +5,5 @@ Found by a model that tested from outside, in the fix for [862](862-old-pending-
 **Cause.** It answered for all of an absent node's copies, and only that node could have said which were stale.
 
 **Fix.** It does so only for those from after the horizon. Test: `TestWhatMayHaveExpiredGoesToNoOtherPool`.
+
+Topic: Expiry

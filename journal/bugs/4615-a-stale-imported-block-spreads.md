@@ -5,3 +5,5 @@ Found by a model that tested from outside, in the fix for [175](175-assume-ready
 **Fix.** A node copies another's claim from before the horizon only if that node is away, ephemeral or off the roster. Test: `TestWhatMayHaveExpiredGoesToNoOtherPool`.
 
 The importer itself still says 202 until a purge, as it always has.
+
+Topic: Expiry

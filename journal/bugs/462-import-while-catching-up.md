@@ -11,3 +11,5 @@
 **Test.** `TestANodeThatIsCatchingUpTakesAReport`, which got `stopped at runs[0].results[0]` and a 503.
 
 **Cost.** A withdrawal that the node has not fetched yet, as after a wipe, is not seen, and its result is published again.
+
+Topic: Importing

@@ -13,3 +13,5 @@
 **Test.** `TestTheStartOfALogHasNoRunThatTheWholeLacks`, which got 32 repeats and no warning. It replaces the test that asked for the last run to be kept.
 
 **Cost.** Up to 256 claims for a fault, where there were 33. Past 256, a growing log reopens nothing, and a part that lacks the log's start and has later reports counts again, be it only the last one.
+
+Topic: Importing

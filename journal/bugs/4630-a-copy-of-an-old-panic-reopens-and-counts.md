@@ -7,3 +7,5 @@ Found by a model that tested from outside, in the fix of [3003](3003-a-go-regres
 **Fix.** That line is no longer compared. Comparing only its numbers was not enough (4732).
 
 **Test.** `TestScripts/import-rerun`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested from outside, in the fix of [3003](3003-a-go-regres
 **Fix.** A withdrawn claim of the same report rules out a second run.
 
 **Test.** `TestScripts/import-rerun`.
+
+Topic: Importing

@@ -10,3 +10,5 @@ See [dating runs and builds](../design/dating-runs-and-builds.md).
 **Test.** `TestScripts/import-rerun`.
 
 **What is left.** A node that lacks the old report too cannot compare them, and only importing again mends that.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested from outside, in [the new rules of counting](../des
 **Fix.** A late claim that repeats no name affects no conclusion. Readers that are behind share one reading of the finding.
 
 **Test.** `TestAWatchThatIsBehindReadsTheRootsFindingOnce`.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ The node says only that a withheld claim gave what was asked for. The guard took
 The cost: if the withheld claim gave no hash, an agent that copies its URI and adds a hash gets past the guard. Telling the two apart needs the node to say whether a withheld piece has a hash, which is a new field of the API and one more fact about hidden text. It was not tried. Refusing a true witness, who has no way round, is the worse mistake. Speed and formats are unchanged.
 
 `TestMCPTakesAnOwnHashAtAWithheldURI` got "nothing was published: other agents already gave all of this evidence" without the fix.
+
+Topic: The API, clients and the page

@@ -16,3 +16,5 @@
 leaves out every class with a capital. `TestAStaticHelperOfANestedClassIsAlikeForBothCompilers` got `png::peek < png::Row::It::next < main` without that.
 
 Dropping the scope below any inner namespace would have joined `png::parse` and `png::detail::parse`, which gcc tells apart. So the other two meet by their lines, as [449](449-gcc-and-clang-split-a-crash.md#comparing-reports) tells.
+
+Topic: Importing

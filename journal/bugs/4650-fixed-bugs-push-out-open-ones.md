@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 4008, before any release had it.
 **Fix.** The limit now counts the ancestors too.
 
 **Test.** `TestATotalLeavesTheLatestFixedBugsTheirResolves`.
+
+Topic: Expiry

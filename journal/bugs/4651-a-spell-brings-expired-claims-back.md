@@ -7,3 +7,5 @@ Found by a model that tested from outside. A node restarted in a minority, publi
 **Fix.** A peer that has no doubt of its time vouches for a clock that agrees. A node that stops before any has done so still spares its claims once more, for `--at-least`: its disk is that of 4300.
 
 **Test.** `TestAPeerThatKeptRunningVouchesForARightClock`.
+
+Topic: Expiry

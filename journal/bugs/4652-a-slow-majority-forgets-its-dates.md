@@ -7,3 +7,5 @@ Found by a model that tested from outside. Two nodes of three booted slow and cu
 **Fix.** Under a policy that takes all nodes, a peer that has no doubt, or a majority for `--at-least`. So after a whole lab restarts with a machine dead, heartbeats carry spells for that long.
 
 **Test.** `TestAMajorityThatHasJustStartedVouchesForNoClock`.
+
+Topic: Clocks

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [K7](K7-a-backdated-claim-misses
 **Fix.** The run's node remembers the head that it saved, and names every doomed claim that it has accepted since.
 
 **Test.** `TestABackdatedClaimStaysForTheNextBackup`.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 4008, before any release had it.
 **Fix.** An open finding keeps no far resolve for its own sake, and goes whole.
 
 **Test.** `TestATotalLeavesTheLatestFixedBugsTheirResolves`.
+
+Topic: Expiry

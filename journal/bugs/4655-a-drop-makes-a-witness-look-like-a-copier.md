@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3357. `own_evidence` fell from 2
 **Fix.** A kept claim with no evidence of its own keeps its origin's first that has some. The number can still fall if that one is withdrawn, or if the origin's kept claims have no evidence at all.
 
 **Test.** `TestAnOriginThatCopiesKeepsItsFirstEvidenceOfItsOwn`.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [3309b](3309b-a-stray-of-the-las
 **Fix.** The start that finds them takes them from the log, by a drop of no claim. It costs that start one commit of the index. On a full disk they still wait for the next drop.
 
 **Test.** `TestTheStartThatFindsAStrayOfADroppedClaimTakesItFromTheLog`.
+
+Topic: Expiry

@@ -46,3 +46,5 @@ That trades a false witness for a loss or a hidden regression. Left to try: keep
 
 By another model. A claim could record when its file was made, and by which user, so that a run goes to the file's owner and not to its first importer. But agents that share a folder share a user, and a download has a new owner and time.
 Or the commands of one shell could share a date, by their parent process. But that shell may be a loop that has run for days, and its new crashes would be dated before their resolves. These were reasoned, and both histories stand.
+
+Topic: Importing

@@ -36,3 +36,5 @@ It is now a limit, and its case is deleted: an agent whose run wrote a log sends
 
 By another model. The server could count a reader's observation only if it had run the tool itself. But a model can have it run `echo`, and a verifier whose jobs run elsewhere would be dismissed.
 Or it could record that the agent had read the finding first. But that is true in both histories of the table's first row, as `next` asks of every verifier. These were reasoned, and the histories stand.
+
+Topic: The API, clients and the page

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A log was [dated after a fast resolve
 **Fix.** No observation with a run is moved. We first had each copy follow its original. That passed this case, but not 4677.
 
 **Test.** `TestNoRunIsMovedPastAResolve`.
+
+Topic: Clocks

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A second import sent a file's retract
 **Fix.** A retraction or a resolve that was made before is skipped as `repeated`. An observation is still sent, which under a new key adds a message of the same date.
 
 **Test.** `TestASecondImportKnowsItsFileWhateverTheFirstLines`.
+
+Topic: Importing

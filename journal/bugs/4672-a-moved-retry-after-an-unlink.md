@@ -5,3 +5,5 @@ Found by a model that tested from outside. An observation was [moved past a fast
 **Fix.** A request also looks if its own finding has a date that it could have been moved to.
 
 **Test.** `TestAMovedSightingIsFoundOnceItsGroupHasParted`.
+
+Topic: Counting

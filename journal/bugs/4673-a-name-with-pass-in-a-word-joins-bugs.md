@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [4560](4560-a-masked-name-joins-
 **Fix.** They must be a word or a label of their own.
 
 **Test.** Two rows of `TestAValueThatMayBeNoSecretIsHiddenAndStillPartsBugs`, which failed before.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [4560](4560-a-masked-name-joins-
 **Fix.** A report with a mask in any subject is read once more without masks, for the former subjects. A result goes there only if the lab holds its run there already.
 
 **Test.** `TestAMaskedNameKeepsTheSubjectThatALabMayHoldItUnder`, which failed before.
+
+Topic: Importing

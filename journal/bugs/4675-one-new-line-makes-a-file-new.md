@@ -10,3 +10,5 @@ That left a line that is refused at each import (4675b). To renew lines only aft
 [Each claim records its place in its file](../design/an-unchanged-file-is-one-request.md#recording-the-place) now, and a line whose claim is held is never made again.
 
 **Test.** `TestNoRefusedLineMakesAFilesResolveNew` and `TestALineThatIsTakenLateKeepsItsPlace`.
+
+Topic: Importing

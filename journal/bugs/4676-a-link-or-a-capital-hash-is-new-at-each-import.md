@@ -5,3 +5,5 @@ Found by a model that tested from outside. The importer looked for a link in the
 **Fix.** It reads both as the node does.
 
 **Test.** `TestASecondImportKnowsItsFileWhateverTheFirstLines`.
+
+Topic: Importing

@@ -5,3 +5,5 @@ Found by a model that tested from outside. Each run that was [moved past a fast 
 **Fix.** No observation with a run is moved.
 
 **Test.** `TestNoRunIsMovedPastAResolve`.
+
+Topic: Clocks

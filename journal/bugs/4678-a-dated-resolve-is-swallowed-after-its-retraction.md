@@ -7,3 +7,5 @@ Found by a model that tested from outside, in the fix of [3352](3352-built-at-hi
 **Fix.** The call is refused, and asks for another body.
 
 **Test.** `TestMCPDatesAResolveByItsFix`.
+
+Topic: Counting

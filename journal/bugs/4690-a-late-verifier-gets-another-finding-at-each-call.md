@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3360, before any release had it.
 **Fix.** Every offer is a hold again, and agents take turns.
 
 **Test.** `TestALateVerifierGetsTheSameFindingAgainForAnotherPatience`.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3360, before any release had it.
 **Fix.** The same.
 
 **Test.** `TestVerifiersThatKeepAskingAndNeverAnswerTakeTurns`.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. A long-resolved findi
 **Not fixed yet.** Left to try: have events give the time of the oldest open sighting's code, so that the pager can compare a resolve with it.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

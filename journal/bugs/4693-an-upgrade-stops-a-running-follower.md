@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. Its last claims were 
 **Fix:** that of 3564, which needs nothing new in the id.
 
 **Test:** `TestAFeedOutlastsTheExpiryOfItsPlaceAndARebuild`. The first case holds.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. The claims at its pla
 **Not fixed yet.** Left to try: carry the old index's name, its numbers and what it knows of thinned findings into the new one.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3154, before any release had it.
 **Fix.** The clients send that, and the condition in a header of its own.
 
 **Test.** The client's test of a slow upload wants both.
+
+Topic: The API, clients and the page

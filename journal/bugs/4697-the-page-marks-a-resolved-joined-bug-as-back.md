@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3650, before any release had it.
 **Fix.** It goes by the group's alone, as the notice does.
 
 **Test.** `TestAJoinedBugIsShownByItsWholeGroup`.
+
+Topic: The API, clients and the page

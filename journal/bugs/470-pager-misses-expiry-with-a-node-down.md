@@ -11,3 +11,5 @@ For a finding that stands, the pager now compares the horizon with the `last_at`
 The cost: a pager that moves in a split believes a side that lacks a finding whose claims are all older than the horizon. What is left: if only the earlier claims have expired, and a node is down, the fall waits until the horizon passes the last one.
 
 The rule described here has since been replaced: see [480](480-one-order-for-a-findings-states.md).
+
+Topic: Watches and the pager

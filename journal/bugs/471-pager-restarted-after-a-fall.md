@@ -13,3 +13,5 @@ The simpler rule, to believe every event of a resumed watch, was rejected on rea
 The cost is one optional field in the file, and one rewrite when a new watch begins after a fall.
 
 The rule described here has since been replaced: see [480](480-one-order-for-a-findings-states.md).
+
+Topic: Watches and the pager

@@ -5,3 +5,5 @@ Found by a model that tested the first fix of 4592 from outside, before any rele
 **Cause.** Every hold of a folder was named after its newest snapshot, so a run that brought less than the killed one ended its hold.
 
 **Fix.** A hold is named after the oldest snapshot that its restore reads. The lab then stays held, and the restore says so. The test is `TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder`.
+
+Topic: Backups and exports

@@ -8,3 +8,5 @@ Found by a model that tested the first fix of 4592 from outside, before any rele
 
 A forget could still delete what the killed restore read, and only `--abandon` then ended the hold ([4710](4710-a-rerun-after-a-forget-serves-half-a-restore.md)).
 A restore now [leaves a file in the folder](../design/holding-reads-for-a-restore.md#when-a-hold-ends), which keeps those snapshots. The test is `TestARestoreOfTheLatestSnapshotEndsNoHoldOfTheWholeFolder`.
+
+Topic: Backups and exports

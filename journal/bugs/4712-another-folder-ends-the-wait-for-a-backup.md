@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [K7](K7-a-backdated-claim-misses
 **Fix.** Every node [saves how far each folder has got](../design/waiting-for-a-backup.md), and only a run into that folder moves it on.
 
 **Test.** `TestABackdatedClaimStaysForEachFolderWhileAnyNodeHeardOfItsRun` and `TestClaimsAreUnsavedUntilEachFolderInUseHasThem`.
+
+Topic: Backups and exports

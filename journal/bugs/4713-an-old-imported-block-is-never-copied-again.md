@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. A pending 
 **Fix.** That part is undone, since 4613 does not need it. Both cases then held.
 
 **Test.** `TestANodeAnswersForAnImportedPendingBlockFromBeforeItsHorizon`, which fails with that part put back.
+
+Topic: Importing

@@ -7,3 +7,5 @@ The cause, the fix and the test are those of [471](471-pager-restarted-after-a-f
 What is left: if the pager had to start a new watch after the fall, as after a move, such a rise waits until the node covers the whole lab or another claim joins the finding. By claims alone it looks like a node that has not heard of the fall.
 
 The rule described here has since been replaced: see [480](480-one-order-for-a-findings-states.md).
+
+Topic: Watches and the pager

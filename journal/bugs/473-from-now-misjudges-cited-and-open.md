@@ -16,3 +16,5 @@ finding in one pass, but that is 80,000 for each minute of the wait.
 **Test.** `TestFromNowKnowsWhatWasCitedAndOpenAtItsFirstStart`, on nine findings of a real node. Without the fix it paged neither of two that were newly cited, missed the retracted resolve, and paged two old regressions.
 
 **Cost.** Once, at the first start, and only with these two flags: a call for each listed finding that has more statements than witnesses, and the claims of those that were touched. The rule of `open_count` is now in two places.
+
+Topic: Watches and the pager

@@ -5,3 +5,5 @@ Found by a model that tested from outside. A resolve that only the second import
 **Cause and fix.** Part of the fix of [4675](4675-one-new-line-makes-a-file-new.md), which is undone.
 
 **Test.** `TestANewLineKeepsItsPlaceInItsFile`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested from outside, in the first fix of [4630](4630-a-cop
 **Fix.** That line is no longer compared.
 
 **Test.** `TestScripts/import-rerun`.
+
+Topic: Importing

@@ -8,3 +8,5 @@ verifier, whose offer had lapsed, then got nothing for up to another patience.
 **Not fixed yet.** It stays, since 3360 kept a finding from all others for good. Left to try: count a waiter only once it has asked twice.
 
 Its case is in `test/open`.
+
+Topic: The API, clients and the page

@@ -13,4 +13,4 @@ Found by a model that tested from outside. It is the rest of [3003](3003-a-go-re
 
 `--run` tells them apart.
 
-
+Topic: Importing

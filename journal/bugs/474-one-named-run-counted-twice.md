@@ -33,3 +33,5 @@ An observation has one run, and stands if that is fresh. So the one that the fir
 | A claim that stands by its name, and then uses the file's run too | It is the real fix, and changes the signed format and the rule of counting. |
 
 **Fixed** in [version 6 of a block](../design/version-6.md), by one claim that has both the name and the file. `TestWhatCountsInVersion6` has it as "two files of one job", in any order of arrival.
+
+Topic: Importing

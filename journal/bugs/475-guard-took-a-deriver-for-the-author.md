@@ -11,3 +11,5 @@
 **Test.** `TestTheGuardTakesTheEarliestGiverForTheAuthor`, with and without the hash. Without the fix Ada was refused, and Bo got no error.
 
 **Cost.** One more read for a piece with both a hash and a URI, where the hash is already known.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. It ended within a lin
 **Fix.** Only lists of one length are compared, and a last number that begins the other is the same. A true rerun that differs only so stays closed, as in [4734](4734-a-go-regression-after-a-line-with-a-weekday-or-an-id-stays-closed.md).
 
 **Test.** `TestAShortenedCopyHasNoOtherSetting`, which failed before.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. The file's lone obser
 **Fix.** [Each claim records its place in its file](../design/an-unchanged-file-is-one-request.md#recording-the-place), so the resolve is known by itself, and the expired line before it is not made again.
 
 **Test.** `TestAFilesResolveOutlastsItsExpiredLines`.
+
+Topic: Importing

@@ -11,3 +11,5 @@
 **Test.** `TestTakingSuppressedResultsRenamesNoRun`. Without the fix the run was `a` with the flag, and `b` without.
 
 **Cost.** None.
+
+Topic: Importing

@@ -11,3 +11,5 @@
 **Test.** `TestAReceiptSpeaksForAllReportsOfItsFault`. Without the fix it got `claim-0 stored false a copy`.
 
 **Cost.** None. A node that is catching up says of no claim whether it stands, so there the receipt names the first, with no `stands`.
+
+Topic: The mesh

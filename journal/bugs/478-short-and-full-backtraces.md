@@ -13,3 +13,5 @@ We then compared both styles for seven panics in seven builds of rustc 1.95, and
 **Test.** `TestShortAndFullBacktracesGiveOneName`. Without the fix the short one kept `hashbrown::raw::grow`, and gave `parse` for `m::parse`.
 
 **Cost.** Those panics have other subjects than before.
+
+Topic: Importing

@@ -43,3 +43,5 @@ Whether a void is a flood is known only when the sweep has ended, so a finding t
 **Tests.** The plain marking learnt the rule first, with a limit of 3 so that its histories have floods, and the two agree on 1,500 seeds. These failed before the fix:
 `TestAVoidedLogStaysOutThoughItsTimeHasExpired`, `TestAVoidKeepsItsClaimsWithKeysUnlessTheyAreAFlood` and `TestAVoidThatComesAfterTheMarkingKeepsItsClaimsWithKeys`.
 The fault tests' checker now allows that a lone claim with a key comes back for a void. It does not demand that one stays.
+
+Topic: Importing

@@ -56,3 +56,5 @@ The far side of a split is now told apart by each node's share of the claims: se
 What is left is [open, with a case](../design/corners-that-had-no-test.md).
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

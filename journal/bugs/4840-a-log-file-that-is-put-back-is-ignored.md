@@ -7,3 +7,5 @@ Found by a model that tested from outside. In a lab of one, a file of the log wa
 **Fix.** A store that has had a loss looks at each start for files with live records of which the index has none. Those records count as left out, and are taken in again.
 
 **Test.** `TestAFileThatIsPutBackGivesItsClaimsAgain`.
+
+Topic: The store

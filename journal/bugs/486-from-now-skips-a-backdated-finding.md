@@ -16,3 +16,5 @@ so the node later receives the same bytes in both, and the pager gets the same a
 None of these was built.
 
 **Fixed** by [the node's record of arrivals](../design/arrivals.md). The pager asks its node what stood, and the code described here is gone. The test is `watch-from-now.txtar`.
+
+Topic: Watches and the pager

@@ -11,3 +11,5 @@
 **Test.** `TestAReceiptSpeaksForAllReportsOfItsFault`. Without the fix it got `1 stored, 0 local` after two `local` replies.
 
 **Cost.** None.
+
+Topic: Importing

@@ -25,3 +25,5 @@ We also built a program with 13 bugs, in six groups of one name, with gcc 12 and
 and the only mixed reports were gcc's from before clang had named both. In each order, a second agent's copies, imported backwards, all went to their originals.
 
 **Cost.** Where similar findings exist, all their claims are read, and not the first 1,000. A log may publish more claims. The case's own four logs give counts of 3 and 1, since gcc's `gif::peek` came when only `png::peek` was known, which is [what is left of 449](449-gcc-and-clang-split-a-crash.md#what-is-left).
+
+Topic: Importing

@@ -5,3 +5,5 @@
 **Cause.** An import dates its claims by its start, unless they are JSON Lines from a pipe. A log from a pipe can be written later too.
 
 **Fix.** Anything from a pipe is dated as it is read. `TestALogFromAPipeIsDatedAsItIsRead` failed without that, and the tester's case holds. It cost [702](702-piped-reports-imported-at-once.md), whose fix narrows it.
+
+Topic: Clocks

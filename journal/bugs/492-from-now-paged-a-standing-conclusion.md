@@ -11,3 +11,5 @@
 **Cost.** Such a finding that expires unseen, and returns with backdated claims, is not paged again.
 
 The fix missed clocks that are ahead: see [762](762-from-now-and-roots-dated-ahead.md).
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that ran the tests. `TestATokenInAnyTextIsRefusedAndNotRepeated
 **Fix.** The test puts a digit that no token has in place of the last letter.
 
 **Test.** That test.
+
+Topic: Tests

@@ -7,3 +7,5 @@ Found by a model that ran all the earlier cases again. After a remount in an eve
 **Fix.** It does.
 
 **Test.** `TestTheOperatorsWordEndsTheDebtOfARemount`, which failed before.
+
+Topic: The mesh

@@ -7,3 +7,5 @@ Found by a model that ran the tests. `TestBodiesThatAreOnlyAnnouncedKeepNobodyOu
 **Fix.** The clean-up lets virtual time pass. No assertion waits any longer.
 
 **Test.** A throwaway test that closed the server's end first panicked in the same place before the fix, and passed after it.
+
+Topic: Tests

@@ -20,3 +20,5 @@ each origin that it reached, since the traces of its findings were joined into o
 | And the walk, on cores that were less busy | 2.1 |
 
 **Test.** `TestAWatchThatIsBehindPaysLittleForVoidsOfOtherFindings`, and `TestAVoidTouchesOnlyTheConclusionsThatRestOnItsFindings`, which each failed before.
+
+Topic: Watches and the pager

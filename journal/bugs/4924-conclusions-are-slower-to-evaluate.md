@@ -14,3 +14,5 @@ Behind five voids, and before 4923's fix, they named 370 and 1,060 a second. The
 
 **What is left** is still three times the former cost. A quarter is the evaluation of the roots' own findings, which each new record discards, and a quarter the grades.
 Left to try: keep those evaluations across records that touch none of their claims. The case is `test/open/long/4924-conclusions-are-slower-to-evaluate.py`.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by CI. `TestAWatchPassesOverOnlyTheFixedBugsOfARestore` missed events in 4
 **Fix.** The test runs in virtual time.
 
 **Test.** That test.
+
+Topic: Tests

@@ -11,3 +11,5 @@
 **Cost.** Up to 15 s, once in an import, on a node that is catching up. All claims of the similar findings are read, unless there is one and its first 1,000 settle the matter.
 
 **What is left.** A node that the original has not reached: [700](700-a-copy-across-a-split.md).
+
+Topic: Importing

@@ -12,3 +12,5 @@ Putting that time into `horizon` would need no new field. But it is far later th
 **Tests.** Without the fix `TestALooserPolicyExplainsWhatHadExpired` had all three wait, and `TestAVersionAndTheStatusSayThatAPolicyWasLoosened` covers the node's part.
 
 **Cost.** One more field in the events and answers of a lab whose policy has been loosened. Against a report from before then, a node that merely lacks old claims is believed, as it is under a horizon.
+
+Topic: Watches and the pager

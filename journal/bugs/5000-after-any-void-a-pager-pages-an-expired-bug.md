@@ -7,3 +7,5 @@ Found by a model that checked a record of real pagers under load. A pager that w
 **Fix.** Records put no state ahead of one that has no claims.
 
 **Test.** `TestNoRecordBringsBackAFindingThatHasExpired`.
+
+Topic: Watches and the pager

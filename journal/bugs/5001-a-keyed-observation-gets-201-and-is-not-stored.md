@@ -11,3 +11,5 @@ A request whose key is its run or report still gets the old claim, or a log that
 
 That first took a request whose key is the old claim's run or report for new content, since their names differ. The Python client's tests caught it. Names that a request leaves out now say nothing (`TestAKeyThatNamesAWithdrawnRunOrReportRepeatsItUnlessItSaysMore`).
 With either fix undone at cd7f4c3e, its test failed.
+
+Topic: Counting

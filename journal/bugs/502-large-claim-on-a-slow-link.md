@@ -16,3 +16,5 @@ The node now has the claim and is ready after 7 s, for 676 KB received. It took 
 
 **Cost.** One look at the clock for each TLS record of a large frame. A peer that trickles keeps its link, but a pull must still bring 1 MiB or 1,000 claims in 20 s, or end.
 So, by reading, a frame that takes longer than that crosses only along a tree: for this claim, on a link under about 240 kbit/s.
+
+Topic: The mesh

@@ -21,3 +21,5 @@ The narrower rule leaves those draws alone. It does nothing for 517.
 must travel the way of the dials gave "not agreed within 1m0s". With it they took 2 to 10 s. On real processes the three nodes agree 2 s after the heal.
 
 **Cost.** One new kind of frame, which a node that does not know it skips. Each such hop waits for one dial to fail. Two nodes of which neither can dial any more get no repair link, even if an older link survives.
+
+Topic: The mesh

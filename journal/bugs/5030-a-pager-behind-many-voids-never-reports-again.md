@@ -8,3 +8,5 @@ Found by a model that tested the unchanged program from outside. With 500 voids 
 Each list is cheap again too ([5031](5031-each-retraction-of-a-shared-log-stalls-every-pager.md)). The page now takes 2.2 s.
 
 **Test.** `TestAStepOfAWatchLeavesTimeForAHeartbeat`, on a simulated clock.
+
+Topic: Watches and the pager

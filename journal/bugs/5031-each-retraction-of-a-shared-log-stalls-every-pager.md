@@ -9,3 +9,5 @@ The list is short too. It has another origin's conclusions only if one of its ro
 To walk up from the roots instead would read a bucket of citations for each claim.
 
 **Test.** `TestAWatchListsWhatARetractionMayChangeOnlyOnce`, `TestWithdrawingASharedRunTouchesOnlyTheConclusionsThatItChanges`, and `TestEveryFindingThatAClaimOrARecordChangesIsListed` on random histories.
+
+Topic: Watches and the pager

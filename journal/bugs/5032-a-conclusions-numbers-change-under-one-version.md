@@ -16,3 +16,5 @@ It was not kept. It fails `TestAReplayedEventHasTheVersionThatItsFindingHadThen`
 We expect a moved pager then to hold back a later fall, but did not show it: two trials, both with a fall by a resolve, were told. Left to try: that, with `steps` not compared against a state that has more records.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Counting

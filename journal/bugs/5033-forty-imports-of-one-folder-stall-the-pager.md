@@ -7,3 +7,5 @@ Found by a model that tested from outside. After forty agents had imported the s
 **Fix.** The evaluation of roots already notes what each claim changes, so as to answer for the past. The watch now reads that note, and nothing works out who shares with whom.
 
 **Test.** `TestWhatACopyAffectsCostsNoMoreAmongManyCopies`.
+
+Topic: Watches and the pager

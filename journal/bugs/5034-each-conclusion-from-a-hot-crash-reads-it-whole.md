@@ -9,3 +9,5 @@ Found by a model that tested from outside. With 200,000 reports of one crash, ea
 **Test.** `TestALargeHomeIsKeptWhileItIsAskedFor`.
 
 **Cost.** That much more memory, in a lab with such findings. Each new record still has them read again once.
+
+Topic: Counting

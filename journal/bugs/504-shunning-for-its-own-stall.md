@@ -11,3 +11,5 @@ Printing the answers showed equal digests within 2 s of the thaw, over 5 claims:
 [bug 516](516-one-stalled-disk-of-two-refuses-all-publishes.md), which has taken over the case. In a build that refused none, all the claims were on both nodes 0.2 s after the thaw.
 
 `TestANodeAgreesSoonAfterItsDiskHasStalled` now stalls each disk of a lab of two and of three under load, for 25, 45 and 70 s, and allows 5 s to agree.
+
+Topic: The mesh

@@ -12,3 +12,5 @@
 Its first form sent both moves on a link of a tree, and often failed with the fix too. We think that the first move, which changes the trees, ended that link before the second was read. It now uses a repair link.
 
 **Cost.** Up to four more checks of one signature for such an address.
+
+Topic: Running a lab

@@ -9,3 +9,5 @@ A node's enrolment now carries the address that the operator gave for it. Nodes 
 Putting the addresses of its batch in the bundle would have mended the reported steps. It would not help a machine whose living peers were all enrolled after it, which is what the test does. Only the lab can find that one.
 
 Without the fix, `TestALateBundleJoinsAfterTheFoundersHaveGone` never saw the two agree. The cost is an optional key in a record, and failed dials to a machine that is enrolled and never installed, until it is retired. An enrolment from an earlier release has no address, and is not looked for.
+
+Topic: Running a lab

@@ -9,3 +9,5 @@ Found by a model that tested from outside. Three nodes of de97a1f lost power wit
 **What is left.** A disk that is too full for that, or for the old release's commit of the drop, still goes by the manifest.
 
 **Test.** `TestAnEarlierReleasesLastDropIsNoLossAfterAPowerCut`.
+
+Topic: The mesh

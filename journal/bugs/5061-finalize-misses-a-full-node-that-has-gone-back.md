@@ -10,3 +10,5 @@ To refuse beside any full disk would be simpler, but a full lab may need the nex
 **Test.** `TestAFullNodeMustReportItsLevelToBeTakenForUpgraded`.
 
 **Cost.** One optional field. An earlier release drops it in passing, so a full, upgraded node can be listed as behind until it restarts or gets room. A node that went back a moment ago can still be missed (K75).
+
+Topic: Running a lab

@@ -9,3 +9,5 @@ Found by a model that tested from outside. `retain --now` through a node with a 
 **Test.** `TestARecordThatWasRefusedToItsCallerIsForgotten`.
 
 **Cost.** A `revoke` or `withhold` that fails on a full node no longer acts on that node. Run it through another.
+
+Topic: Running a lab

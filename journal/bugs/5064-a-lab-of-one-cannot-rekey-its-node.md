@@ -7,3 +7,5 @@ Found by a model that tested from outside. A lab's only node stopped on a damage
 **Fix.** [5065](5065-a-rekey-destroys-the-records-of-the-old-bundle.md) keeps those, and the error names that way. On a real node an old finding then counted 1, and 2 with a new witness.
 
 **Test.** `TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy`, with that of 5065.
+
+Topic: Running a lab

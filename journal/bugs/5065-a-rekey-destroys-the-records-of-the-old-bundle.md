@@ -14,3 +14,5 @@ Found by a model that tested from outside. A machine was enrolled after the last
 **Test.** `TestANewBundleTakesAwayNoRecord`, with a power cut at each step. In the case all four nodes give the claim a count of 1.
 
 **Cost.** One more file, of the bundle's size, which the nodes of one machine do not share. A survivor that has never run this release has no copy, so copy `bundled` to `kept` before you rekey it.
+
+Topic: Running a lab

@@ -9,3 +9,5 @@
 **Tests.** `TestALabThatIsOfferedTenTimesItsCapacityKeepsUp` and `TestALabWhoseQueuesAreInItsSocketsKeepsUp`, both simulated. In one run of the case that showed the bug, on a crowded machine, all nodes agreed and were ready 7 s after the last reply.
 
 **Cost.** That run took only 5,200 claims of 240,000. A lab that is far past its capacity often stores less than it did: see [006](006-heal-and-overload-got-worse.md).
+
+Topic: The mesh

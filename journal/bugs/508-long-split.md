@@ -5,3 +5,5 @@ Known from an earlier check. A heal takes processor time in proportion to the sp
 **It is open.** Its case is in `test/open/long`.
 
 At 615c9461, with [fewer comparisons](../design/where-a-heals-time-goes.md), the case took 96 s at a load of about 150. The worst node used 47 s of processor, where the promise allows 30.
+
+Topic: The mesh

@@ -8,3 +8,5 @@ So the policy is probably not the cause: two shared cores do not heal 160 nodes 
 **It is open.** Its case is in `test/open/long`.
 
 At 615c9461, with [receipts](../design/receipts.md) and [fewer comparisons](../design/where-a-heals-time-goes.md), there were 132 digests after 63 s, on a shared machine. All 160 nodes still refused reads, and `connected` fell to 1.
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. A line was refused fo
 **Fix.** Nothing tells it from one that has, so both are refused by name, with the way to publish them anew. The cost is exit code 1 for a file whose old lines have expired.
 
 **Test.** `TestAFilesResolveOutlastsItsExpiredLines`.
+
+Topic: Importing

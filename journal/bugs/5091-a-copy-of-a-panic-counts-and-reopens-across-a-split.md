@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. A job's log was impor
 **Fix.** An import with `--run` gives that name too, as a report, and so reads its finding. An original with neither flag still has none. It was taken for a copy itself, so its copy is like any unknown log.
 
 **Test.** `TestScripts/import-rerun`.
+
+Topic: Importing

@@ -9,3 +9,5 @@ Found by a model that tried to break this release's fixes. On a node that was 4 
 **Test.** `TestTheTimeOfTheFixDecidesForBuilds`.
 
 That left 5092b, with two hosts. The fix's time now decides: [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md).
+
+Topic: Clocks

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3568. A derivation got 503 on a 
 **Fix.** Only `unkept` items are sent again. The node has signed those already, so they keep their place.
 
 **Test.** The row for `undecided` in `TestAnItemThatIsRefusedForNowIsNoBadInput`.
+
+Topic: Importing

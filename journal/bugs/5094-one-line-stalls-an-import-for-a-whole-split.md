@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3568. A line that named a findin
 **Fix.** That of [5093](5093-a-line-that-is-put-off-escapes-a-retraction.md).
 
 **Test.** The same.
+
+Topic: Importing

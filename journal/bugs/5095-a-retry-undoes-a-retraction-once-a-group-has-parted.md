@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. The retry got a new i
 **Fix.** It is read from the finding's observations of the request's date.
 
 **Test.** `TestALogThatFollowedAResolveIsFoundOnceItsGroupHasParted`.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. It took a fast resolv
 **Fix.** A line whose claim has one is skipped as `repeated`.
 
 **Test.** `TestWhichLinesOfAKnownFileKeepTheirDates`.
+
+Topic: Importing

@@ -11,3 +11,5 @@ But the old log, imported again after the resolve and derived from again, then r
 We did not build the other way, to mark the crash itself for a resolve of any verdict of its subject. A right resolve of `reported` would then not close it before the false date.
 
 **Fixed since:** [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md).
+
+Topic: Counting

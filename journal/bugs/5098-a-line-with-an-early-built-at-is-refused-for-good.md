@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. Its `built_at` had be
 **Fix.** One whose `built_at` is after that date cannot have been stored, and is new.
 
 **Test.** `TestWhichLinesOfAKnownFileKeepTheirDates`.
+
+Topic: Clocks

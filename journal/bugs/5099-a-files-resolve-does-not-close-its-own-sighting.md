@@ -7,3 +7,5 @@ Found by a model that tried to break this release's fixes. That was after a reso
 **Fix.** It passes those of its own batch too.
 
 **Test.** `TestAResolveClosesTheLogsOfItsOwnBatch`.
+
+Topic: Importing

@@ -14,3 +14,5 @@ A profile from before those changes, with cores to spare, gave 44% to the releas
 
 Shortly after b52ce833 the case passed its one run, in 51 s with 13.4 s of processor: 17 µs each. Nothing had been aimed at it, and that is too near the limit to close it.
 With the core to itself the node took 10.5 s: 4.5 in the release, of which 2.1 looked up each claim's own id, 2.4 in the range tree, and 1.8 in the collector.
+
+Topic: The mesh

@@ -26,3 +26,5 @@ It then vouches for the positions in `mesh.state` until that file has been writt
 `TestARebuildAfterADropIsDoubtedOnlyIfClaimsAreLost` has sound and damaged logs, with the last claim kept and dropped, and two starts. Without the fix the sound ones were in doubt.
 
 `flushed` grows by 24 bytes, and `TestAReceiptWithFewerFieldsIsRead` opens the shorter one. If power fails within a second of a drop and the index is lost too, the count can be out of date. The node then catches up as before.
+
+Topic: The store

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [4712](4712-another-folder-ends-
 **Fix.** Any run replaces one of its folder that is over an hour ahead, on every node. No claim waits for a run that is further ahead than that and `--at-least`.
 
 **Test.** `TestARunReplacesOneThatAFastClockHadDated` and `TestClaimsAreUnsavedUntilEachFolderInUseHasThem`.
+
+Topic: Backups and exports

@@ -9,3 +9,5 @@ Another found it too ([5131](5131-after-a-restore-backdated-claims-miss-the-back
 **Fix.** A restore of a folder ends by announcing a run that is not saved. That begins [the wait](../design/waiting-for-a-backup.md), and ends none. After a restore from a copy, such claims wait `--at-least` for the copy.
 
 **Test.** `TestABackdatedClaimStaysForTheFolderThatTheLabWasRestoredFrom`.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tried to break a fix of [4157b](4157-a-node-that-was-cut-o
 **Fix.** That rule is undone, since a missed page is worse than a repeated one.
 
 **Test.** `TestOnlyClaimsFromBeforeASplitPassForRestoredOnceItHeals`.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of 3564. A follower that had missed
 **Fix.** The same.
 
 **Test.** The same.
+
+Topic: Watches and the pager

@@ -11,3 +11,5 @@ We thought of taking any store without a receipt for an upgrade, which needs no 
 `TestAnUpgradeThatIsCutShortStillFindsItsPlace` cuts the power before each write of an upgrade, with a sound log and a damaged one. Without the fix it printed "the position is found: got false".
 
 The cost is that one file. A disk that has no room for it, and is then restarted in mid-rebuild, is doubted as before.
+
+Topic: Running a lab

@@ -20,3 +20,5 @@ A second model checked this argument. It looked at one more sign: that B has had
 case, nor of the moments between two dials. It was not built.
 
 A reboot in place of the move still refuses: see [old-views-that-look-the-same.md](../design/old-views-that-look-the-same.md).
+
+Topic: The mesh

@@ -10,3 +10,5 @@ The two were ready after 57 s, where they had taken 6 to 18.
 **Cost.** Where the link is shared, that one node lists its ids again a few times.
 
 **Test.** `TestASideThatStandsBackFindsAQuickPeer`.
+
+Topic: The mesh

@@ -10,3 +10,5 @@ Found by a model that tried to break the fix of [K6](K6-an-export-after-two-disk
 | A retry of an old claim replaces the note. | The note [only moves forward](K6-an-export-after-two-disks-are-lost.md#a-retry-of-an-old-claim). |
 
 **Test.** `TestALostClaimIsNoticedThoughItWasBackdatedAndItsNodeWipedTwice`.
+
+Topic: Backups and exports

@@ -5,3 +5,5 @@ Found by a model that tried to break a fix of [3526](3526-479-a-large-voided-imp
 **Cause.** That fix kept a flood while the old claims were few, as each node counted them. The returning node lacked some, so it kept what the lab had dropped.
 
 **Fix.** That change was undone. `TestAVoidKeepsItsClaimsWithKeysUnlessTheyAreAFlood` holds the rule as it was.
+
+Topic: Expiry

@@ -8,3 +8,5 @@ Its wait now begins as soon as it is stored, beside the group's. `TestAPendingCl
 The cost is a goroutine for each single pending claim.
 
 My first guess was a stalled disk, since the machine was crowded, and an earlier run of these tests had failed for that reason. But only the lone node was late, and by just twice the deadline.
+
+Topic: The mesh

@@ -16,3 +16,5 @@ A limit that grows with the question's size would have to guess the slowest link
 Without the fix, `TestAQuestionThatIsSlowToCrossItsLinkIsAnswered` printed "the link was dropped while its bytes moved". Its first form only waited for the copy, and passed without the fix, because a simulated link delivers what was sent before it closed.
 
 The cost is a new kind of frame, which a node that does not know it skips.
+
+Topic: The mesh

@@ -10,3 +10,5 @@ Found by a model that tested from outside. In a void's first 5 s, a claim that i
 
 **Test.** `TestNoDateNearThePresentEscapesAnOngoingVoid`.
 With the fix undone at cd7f4c3e, it failed.
+
+Topic: Clocks

@@ -8,3 +8,5 @@ Found by a model that tested from outside. A bug has a resolve from a fast clock
 
 **Test.** `TestALogFollowsTheMovedResolveOfItsOwnBatch`.
 With the fix undone at cd7f4c3e, it failed.
+
+Topic: Counting

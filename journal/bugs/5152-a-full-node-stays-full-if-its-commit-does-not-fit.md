@@ -16,3 +16,5 @@ In one more run of eight the index did shrink, but to 3.5 MB where a new one too
 
 **Test.** `TestAnIndexWhoseCommitFindsNoRoomIsRebuiltOnceMostOfItIsDead`.
 With the fix undone at cd7f4c3e, it failed.
+
+Topic: Expiry

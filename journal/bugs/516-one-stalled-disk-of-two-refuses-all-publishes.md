@@ -13,3 +13,5 @@ But a lab of two then held a true overload badly: `TestAnOverloadedLabRefusesWha
 **The idea that worked.** Tell a stall from a queue. A store that has spent far longer on one batch than its pace predicts gains nothing from fewer publishes, and could be left out of the median, as a paused node is.
 
 **Fixed** that way: see [the size of the window](../design/the-size-of-the-window.md). The healthy node refused none of 300, and `TestANodeAgreesSoonAfterItsDiskHasStalled` now wants that of two nodes too.
+
+Topic: The mesh

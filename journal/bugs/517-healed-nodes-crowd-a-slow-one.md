@@ -34,3 +34,5 @@ With both, the older scenarios failed on only five seeds of eight when the rule 
 **Cost.** A claim that only a slow, busy node holds now waits until that node has finished its backlog, where crowding brought it about 10 s sooner on half of the seeds.
 
 **Fixed** that way: a peer whose store takes 200 ms over a job says so, and small backlogs then take turns at it. `TestSmallBacklogsTakeTurnsAtASlowPeer` fails without that. [On 60 seeds](../design/the-simulation-on-any-seed.md) the lab agreed within 48 s.
+
+Topic: The mesh

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [5111](5111-after-a-restore-a-ba
 **Fix.** Only a saved run replaces a folder's oldest.
 
 **Test.** `TestARunThatIsNotSavedEndsNoWait`.
+
+Topic: Backups and exports

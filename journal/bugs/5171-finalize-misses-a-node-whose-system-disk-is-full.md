@@ -14,3 +14,5 @@ With the fix undone at cd7f4c3e, it failed. It passed without the rule that a wh
 `TestAReportKeepsWhoWentBackThoughThatNodePassesItOnWithout`, which fails without it.
 
 **Cost.** One optional field, which a sound lab never sends. Such a node is still missed while it is down or cut off.
+
+Topic: Running a lab

@@ -19,3 +19,5 @@ It failed with the reading of both files undone, and with the keeping of the old
 The script `refounded-bundle` fails then, and also if a start does not rename the file.
 
 **Cost.** An earlier release cannot read such a bundle. It could not start from one before either, since a new founding is at the latest level.
+
+Topic: Running a lab

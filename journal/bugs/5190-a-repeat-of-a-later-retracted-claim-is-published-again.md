@@ -8,3 +8,5 @@ Found by a model that tried to break the fix of 5001. Two claims had one key, an
 
 **Test.** `TestARepeatOfAnyRetractedClaimOfAKeyGetsThatClaim`.
 With the fix undone at cd7f4c3e, it failed.
+
+Topic: Importing

@@ -11,3 +11,5 @@ The field's text now says what the rule does, which is less than it said.
 To withdraw it would let one retracted crash spend every later job that hits it again, and a new run is the manual's way to count again. So it counts.
 
 **Test.** `TestAnImportOfAClaimThatItsKeyWithdrewGetsThatClaim`.
+
+Topic: Importing

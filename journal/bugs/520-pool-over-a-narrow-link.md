@@ -15,3 +15,5 @@ The reported steps had stopped failing, since a peer's patience now follows its 
 The first two made it worse by themselves: 11 seeds of 12 failed. A trace showed each call resending all that the last had sent. One missing claim among the first 4,096 set a flag, and from then on every page went with its blocks, asked about or not. Large pages had hidden that waste.
 
 Without the fix, `TestAPoolCrossesANarrowLinkOnceForEachHolder` printed "rank 4 is not drained after 1m0s". It now passes in 25 seeds of 25. The cost is more round trips for a large pool on a fast link, and up to 2 s before a drain leaves a frozen peer.
+
+Topic: The mesh

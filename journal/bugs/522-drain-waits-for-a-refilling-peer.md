@@ -9,3 +9,5 @@ A peer is now *behind* once it has lacked the log for 2 s, or at once if it was 
 A flag in the answer that says "refilling" was considered. It would have missed a ready peer that cannot pull from this node. The node's own handover is unchanged: in a heal every peer is behind, and more dials would only add to the load.
 
 The cost is one more round trip in a drain.
+
+Topic: The mesh

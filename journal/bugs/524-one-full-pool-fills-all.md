@@ -7,3 +7,5 @@ The [audit](131-pending-claims-second-copy.md) has replaced that handover. It as
 Without it, `TestARestartSpreadsAFullPoolNoFurther` printed "pools that are half full is 8, over 2". In the reported case none of the seven now refuses.
 
 A drain had the same fault, since each of its two holders must take the whole pool. It now tries no new peer once four have had no room, and names those. `TestADrainThatNoPeerHasRoomForFillsFewPools` ended with all 15 other pools full without that. The cost is that a fifth peer with room is not found: the operator purges, or raises a budget.
+
+Topic: The mesh

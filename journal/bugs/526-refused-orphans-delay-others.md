@@ -7,3 +7,5 @@ Single claims that come together share one write and one wait for second copies.
 They still share the write. A claim that turns out to be pending now leaves the group, and its own caller waits for its copy. Waking each caller as its claim is confirmed would also have done, but would have put a signal for each claim on the main path. Only pending claims can be refused one by one.
 
 `TestAPendingClaimWithNoSecondCopyHoldsUpNoOther` printed "accepted claims waited for the second copy of a pending one" without the fix. In the reported case none of 400 is now slow. A single pending claim pays for a second round of flushes when it comes with accepted ones.
+
+Topic: The mesh

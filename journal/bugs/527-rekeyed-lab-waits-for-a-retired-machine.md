@@ -19,3 +19,5 @@ Where nodes were retired one by one, the last two stand for the lab, as they did
 | Count the rekeyed nodes beside the retired | Publishes were taken again, but reads still waited for the fifth. |
 | Leave the retired out once one of their names is taken back | Not built. One node that is wiped and rekeyed would be ready and empty, which is 390. |
 | Leave out those that were retired before the names that are back | Not built. The two sides of a split retire each other in either order, so two wiped nodes would pass over the two that hold the claims. |
+
+Topic: Running a lab

@@ -10,3 +10,5 @@ That holds for tree links as for copy links.
 **Test.** `TestBothOfTwoProcessesWithOneKeyCanDrain` failed on each of four seeds without the fix. In the case both drains now exit with 0, in 3 runs of 3.
 
 **Cost.** None to a format. A link to a process that has died is no longer made up for, in vain, by pulls from its successor.
+
+Topic: The mesh

@@ -12,3 +12,5 @@ not fit, and that alone stops no publish: the work is owed, and is tried each se
 **Test.** `TestThePoolIsCompactedInLittleRoom` compacts 600 KB in 100 KB, and printed "the disk is full". The case that showed the bug now takes every publish, and ends with 39 MB.
 
 **Cost.** A round of flushes for each file that has live blocks, where there was one in all, and 4 bytes of memory for each block meanwhile.
+
+Topic: The store

@@ -7,3 +7,5 @@
 **Fix.** An empty last file is not sealed, but used. Any that are left over count as dead files, and go first.
 
 **Test.** `TestTriesOnAFullDiskLeaveNoFiles` printed "the pool has 12 files, and had 2". **Cost:** none.
+
+Topic: The store

@@ -10,3 +10,5 @@ with nothing changed. The pool's bytes now count towards the reserve, since a no
 **Test.** `TestAPurgeOnAFullDiskIsWholeOrChangesNothing` printed 100 pending, and 600 after a power cut.
 
 **Cost.** One more pass over the pool's memory. If another program takes the room in mid-purge, it reports the error and finishes later; a restart before then brings the rest back.
+
+Topic: The store

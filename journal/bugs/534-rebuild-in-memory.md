@@ -11,3 +11,5 @@ whole replay takes a few seconds, so most of it was done before the next probe. 
 that only just fails to fit must open, or no policy could free the disk.
 
 **Cost.** A node whose disk lacks room for more than that much of its index does not open until it gets some. It logs that it cannot write. `verify` waits likewise for room in `TMPDIR`.
+
+Topic: The store

@@ -7,3 +7,5 @@ It was a lead from a model that tested from outside. A lab of one under `--claim
 **Fix.** Such a node does not wait. It has served each run itself, and so [knows which claims to spare](../design/waiting-for-a-backup.md).
 
 **Test.** `TestALoneNodeThatIsBackedUpAndKeepsCrashingStillDrops`.
+
+Topic: Expiry

@@ -23,3 +23,5 @@ Rounding the cut up to a whole frame would have needed no change to the reader. 
 `TestAFullDiskGetsRoomBackFromCompressedFilesWhereverItCrashes` reclaims twice with 400 KiB free or less, and crashes before each write. Without the fix it failed with "no space left on device". The tester's disk now has 28 MiB free.
 
 Compressing a file takes one more flush. A crash between the two tables of a cut is logged as a damaged header at the next start, which mends it.
+
+Topic: Expiry

@@ -8,3 +8,5 @@ With a bit flipped in the enrolment within `node.key`, the node stopped with "an
 **Fix.** Both name the file and the `enrol --replace` that makes another.
 
 **Tests.** `TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy` and `TestADamagedKeyFileIsReportedWithItsRemedy`.
+
+Topic: Running a lab

@@ -14,3 +14,5 @@ There were three causes, and with only the first fixed the case still died in on
 Only `TestNoCallTakesANodePastItsMemory`, on a real node, bears on the other two, and it need not fail without them.
 
 **Cost.** A relay of over 8 KiB is read twice. An agent that leaves 16 MiB of results unread delays its own further long results, and those of its batches.
+
+Topic: The store

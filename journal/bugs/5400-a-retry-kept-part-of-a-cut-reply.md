@@ -7,3 +7,5 @@ Suspected by a model that tested the clients, and shown by a test. The Go client
 **Fix.** The value is cleared before the next attempt.
 
 **Test.** `TestNothingIsKeptOfAReplyThatEndedEarly`.
+
+Topic: The API, clients and the page

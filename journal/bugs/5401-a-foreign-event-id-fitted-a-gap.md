@@ -7,3 +7,5 @@ Found by a model that ran the tests. The test of 3564's fix failed about one run
 **Fix.** It must lie within one record of the next claim. A foreign id then passes one time in 3,000, if it also has the very number of claims at which the last gap ends.
 
 **Test.** `TestAFeedOutlastsTheExpiryOfItsPlaceAndARebuild`, 100 times.
+
+Topic: The store

@@ -9,3 +9,5 @@ At 48e8207f that test passed at a raised priority, on the same busy machine. A c
 **Left at first.** Running the two in turn would add about six minutes to CI.
 
 **Since then** the two have [cores of their own](../design/ci-in-three-lanes.md), and loaded labs wait for room. Other work on the machine can still starve them.
+
+Topic: Tests

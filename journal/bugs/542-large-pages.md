@@ -6,3 +6,5 @@ A read's turn now lasts until its reply is encoded, and each 64 KiB of that is [
 The case peaks at 258 MiB, and another agent's p99 fell from 2.7 s to 72 ms. The test is `TestAReplyIsEncodedOnlyIfThereIsRoomOrItIsAlone`: without the fix, a page that was refused took 107 MiB.
 
 **Cost.** One agent has at most 8 of those short reads being worked on at once, and all agents 16.
+
+Topic: The API, clients and the page

@@ -5,3 +5,5 @@ Found by a model that tested the guards. Each watch held its last step's events 
 A stream now [waits for room](../design/paying-for-memory.md) before each step, and holds nothing between steps. The case peaks at 237 MiB. The test is `TestCallsThatWaitHoldNoMoreThanTheirShare`: without the fix, 200 watches held 156 MiB.
 
 **Cost.** An agent whose stalled streams hold 32 MiB delays its own other streams until those are dropped.
+
+Topic: Watches and the pager

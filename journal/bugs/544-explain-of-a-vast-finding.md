@@ -7,3 +7,5 @@
 **Test.** `TestVastEvidenceIsWeighedWithoutBeingKept`. The case that showed the bug peaks at 311 MiB.
 
 **Cost.** Time: with two origins that had copied everything, the first answer took 57 s of work, and later ones 2.9 s.
+
+Topic: The API, clients and the page

@@ -16,3 +16,5 @@ A declared length now counts only against its own agent. The node's budget is ch
 - We had feared that three honest batches would then each be refused half way. A refusal gives back its share under the same lock, so the last always has room: `TestOfBodiesThatOutgrowTheBudgetTogetherOneIsTaken`.
 - A caller could still send 127 MiB and then trickle. A least rate would only set the price, and refuse a slow caller that harms nobody. So a body that is past what is assured, and has been arriving for 30 s, is refused
   once another has been for want of room: `TestASlowLargeBodyGivesWayOnlyToOthers`.
+
+Topic: The API, clients and the page

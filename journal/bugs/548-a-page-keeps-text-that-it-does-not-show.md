@@ -4,3 +4,5 @@ Found by a model that read the code while fixing [540](540-relays-of-one-large-c
 A lineage kept up to 54 in the same way.
 
 A page now counts the blocks that it keeps, and a lineage copies its few words. `TestAPageCountsTheTextThatItsRelaysDrop` shows the first. The cost is shorter pages of such relays.
+
+Topic: The API, clients and the page

@@ -17,3 +17,5 @@ With four agents flooding, on that crowded machine, about 280 were refused. The 
 Storing only one large batch at a time, as well, passed five runs of five. It was left out, since the second batch could then wait past the 45 s after which clients give up.
 
 **Fixed** by [serving agents in turn](../design/serving-agents-in-turn.md), which replaced that line. All 300 publishes then got 201. The tests are `TestAgentsThatFloodAreServedInTurn` and `TestAVastBatchPassesInPiecesAndKeepsNobodyOut`.
+
+Topic: The mesh

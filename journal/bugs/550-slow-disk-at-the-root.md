@@ -9,3 +9,5 @@
 **Tests.** `TestASlowNodeSlowsOnlyItself` in the simulation, of whose 15 cases 7 failed on one tree, and `TestSlowMachines` on real processes. The case that showed the bug now has 6,000 reads of 6,000 answered, and no publish refused.
 
 **Cost.** A new peer protocol, and about an eighth more processor for a claim. In that one run, on a crowded machine, 5,367 of the 6,000 publishes got 202 and not 201. We have not found out how much of that was the slow disk's doing.
+
+Topic: The mesh

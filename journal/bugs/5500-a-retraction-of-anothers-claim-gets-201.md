@@ -8,3 +8,5 @@ Found by a model that tested from outside. It took `missing=refuse`, and a paren
 Without `missing=refuse` the same retraction is taken as before, as it would be with 202 a moment earlier.
 
 **Test.** `TestARetractionThatMayNotWaitIsRefusedIfItsParentComesTooLateToBeJudged`.
+
+Topic: Counting

@@ -15,3 +15,5 @@ Passing each piece through the window was not tried: it counts claims, allows tw
 **What that left.** We did not find the cause of that third run, but this is the likely one. Python's client gives up after 45 s of silence, so after 38 s the rest is stored at once, as before. A lab that cannot carry the batch in that time, as the case's only just can, is still overloaded by the rest. Refusing the items that are left would end that, and has not been tried. Many batches of under 4 MiB at once are an ordinary overload.
 
 **Fixed** by [passing batches through the window in pieces](../design/serving-agents-in-turn.md). The pace is now the gate's, and has no time limit, since the reply begins early. `TestAClientWaitsForABatchThatTakesMinutes` holds that.
+
+Topic: The mesh

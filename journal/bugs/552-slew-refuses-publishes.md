@@ -7,3 +7,5 @@
 **Tests.** `TestAvailability`'s `TheRootsClockGains` and `TheRootsClockLoses`, in which the old protocol refused 52 and 67% of the claims, and `TestASlewedClockCausesNoRefusal`. The case that showed the bug now gets 201 for 500 publishes of 500.
 
 **Cost.** See [507](507-overload-collapse.md).
+
+Topic: Clocks

@@ -10,3 +10,5 @@
 tests [are back on the disk](../design/tests-that-fail-now-and-then.md) at the usual priority. The case that showed the bug gets no 429.
 
 **Cost.** See [507](507-overload-collapse.md).
+
+Topic: The mesh

@@ -8,3 +8,5 @@ Found by a model that tested from outside. In a lab that has lost every disk the
 To have `--abandon` end the wait would let a lab that was never restored answer as empty.
 
 **Test.** The script `restore-abandon-lost`.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tested from outside. An operator who followed the error fo
 **Fix.** The error says to leave that file out, as the manual does. The bundle keeps it, since a new founding may have other addresses.
 
 **Test.** `TestAKeyWithADamagedEnrolmentStopsTheNodeWithItsRemedy`.
+
+Topic: Running a lab

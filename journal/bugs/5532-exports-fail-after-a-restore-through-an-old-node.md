@@ -10,3 +10,5 @@ We weighed having an upgraded node infer the restore from the end of its wait. B
 **Cost.** The operator needs an upgraded node's `operator.token`, or must upgrade the other first. The earlier release's own command has no such check. After that one, exports fail until `found --again`, which their error names.
 
 **Test.** `TestAHalfUpgradedLabThatWaitsIsRestoredThroughAnUpgradedNode`.
+
+Topic: Backups and exports

@@ -22,3 +22,5 @@ Then two nodes of three alone had a confirmed bug, which was backed up. Both los
 Once de97a1f has refilled an emptied store, nothing shows that it was ever empty. So the file turns a refusal into the loss of [3200](3200-a-backup-takes-lost-claims-for-expired.md), and was not kept.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Backups and exports

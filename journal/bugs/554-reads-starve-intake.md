@@ -9,3 +9,5 @@
 **Test.** `TestReadsSlowDownWhileIngestIsLate` has the rule. The whole load takes a store of 25 million claims, so it is a benchmark, `bench/store -serve`, whose figures are in [performance.md](../../docs/internals/performance.md#a-full-store).
 
 **Cost.** A new index, which is rebuilt at the upgrade. A read for which the disk has no room gets 429.
+
+Topic: The store

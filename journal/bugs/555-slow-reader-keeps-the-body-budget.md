@@ -15,3 +15,5 @@ If it has been accepted meanwhile, it is still shown as pending, which is the st
 The same test printed that line for pending results without this. `TestAPendingResultThatIsReadLateIsAsItWasFlushedOrIsRefused` has the other two. It costs a second read of each large pending claim.
 
 The missing ids are still paid for: 40 MB at most, if each of 1,000 claims lacks 1,024 parents.
+
+Topic: The API, clients and the page

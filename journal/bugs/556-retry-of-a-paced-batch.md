@@ -12,3 +12,5 @@ Without it, `TestARetryOfALargeBatchGoesOnFromWhatIsHeld` printed "five tries at
 **Cost.** One more lookup for each claim of a batch of over 4 MiB, and a read of those that are held. The first try is as slow as before, so a caller that waits 5 s needs several.
 
 The lookup is now `alreadyHeld` in `publish/pieces.go`, once for the batch.
+
+Topic: The API, clients and the page

@@ -14,3 +14,5 @@ To wait for `ready` instead would have stopped every import in a minority, and t
 **Cost.** One more call for each 4,000 undated lines. An old file with undated lines waits after a reboot too, until the node has met enough peers, and on a new ephemeral machine until that has filled.
 
 **What is left.** An older node or command does not wait. Nor does a round whose node loses its disk between that call and the round's reads. A file whose clock is ahead by more than the time from its change to the node's start passes for new. Its case is 5560b in `test/open`, and nothing was tried for it.
+
+Topic: Importing

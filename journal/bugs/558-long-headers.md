@@ -21,3 +21,5 @@ That model also took out the guards of `TestNoCallTakesANodePastItsMemory` one a
 It checks no status, and floods from one agent for 2 s, so it is weaker than its name.
 A harder flood of a real node would make its peak a matter of chance. So `TestEachBudgetBoundsOneAgentAndAllTogether` was added beside it: on a simulated clock, six agents fill each budget, and the live heap is held to the manual's figures.
 It fails without each of six guards, with 643 MiB for replies, 320 for results, 328 for events, 684 for bodies, 421 without the bound on all agents, and 107 for one agent without the bound on each.
+
+Topic: The API, clients and the page

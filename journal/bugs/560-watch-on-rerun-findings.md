@@ -21,3 +21,5 @@ They count bytes allocated, so they need no clock. `TestAWatchThatIsBehindOnLarg
 
 **Cost.** The index changes its format. A claim with a run that joins a finding costs a look-up and an entry. Where over 260,000 claims lie in busy findings that each hold a copy, a retraction or a resolve,
 a watch's delay is the time to read those findings once, and a publish to one reads it.
+
+Topic: Watches and the pager

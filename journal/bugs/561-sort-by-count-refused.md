@@ -13,3 +13,5 @@ has come and the highest count that it has met. A request works out each count o
 **Test.** `TestARankingThatTakesLongerThanADeadlineComesInPages` lets a tenth of a second of a fake clock pass at each look at the context. Without the fix it printed "context deadline exceeded".
 
 **Cost.** None in format. A caller must follow `next` over empty pages, as the manual has always said.
+
+Topic: The API, clients and the page

@@ -10,3 +10,5 @@ A table of all hashes would cost an entry for every claim, and the column of all
 **Test.** `TestAHashIsFoundWithoutGoingOverItsFinding` printed "the search took 268 reads", where it allows 30.
 
 **Cost.** The index changes its format, and has one more entry for each claim of a large finding.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@
 **Fix.** The fix for 351 keeps the strongest as far as a limit and 4 MiB go, which mended this too. We listed the bug as open for a while, because its case held and we had not looked for the reason.
 
 **Test.** `TestRivalsAndSimilarFindingsAreCutBySize`. With the cut by size taken out it printed "got [100 100 false], want [63 63 true]". It costs nothing more.
+
+Topic: The API, clients and the page

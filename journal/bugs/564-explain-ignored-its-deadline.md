@@ -9,3 +9,5 @@
 **Fix.** It looks at the context before each letter, so after at most 256 spellings.
 
 **Test.** `TestTheSearchForOtherLetterCasesEndsAtItsDeadline` gives it a context that lapses after 100 looks, which needs no timer. Without the fix it printed "got <nil>, want the deadline's error". The fix costs nothing that matters.
+
+Topic: The API, clients and the page

@@ -7,3 +7,5 @@ cannot be that, but its card did not say that it had none. Now the card says so,
 the explained finding's and its card's count and time cannot reach the list. Beside a million notes the call takes 0.19 s. `TestAnExplanationReadsFewOfItsSubjectsNotes` failed before.
 
 The scan of cards is still linear, so by estimate 25 million findings on one subject would pass the deadline. An index by subject and count would end that, but would cost every claim bytes for a case that no lab has.
+
+Topic: The API, clients and the page

@@ -9,3 +9,5 @@ The dry run of a revocation over 1.5 million findings with one time had also gon
 Sorting up to 65,536 from the start would have made every dense list pay for the sparse ones.
 
 **Test.** `TestAnOldSubjectsFindingsAreNotSoughtAmongAllNewerOnes` took 155 disk reads without the fix and 40 with it. The fix costs nothing more.
+
+Topic: The API, clients and the page

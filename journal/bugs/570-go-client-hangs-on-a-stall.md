@@ -4,3 +4,5 @@ Found by a model that tested the clients. A reply that stopped after its headers
 
 `client/silence.go` limits silence at each stage, and not the whole call, so that a slow transfer goes on. That costs a timer or two for each call. It was mended before this entry was written, and the first case now sees every call end.
 `TestANodeThatFreezesAtAnyStageIsATimeOut` and `TestASlowTransferIsNoTimeOut` cover it.
+
+Topic: The API, clients and the page

@@ -4,3 +4,5 @@ Found by a model that tested the clients. A firewall forgot the pager's connecti
 
 The client now pings a connection after 22.5 s of silence, and closes it 22.5 s later. The cost is those pings on an idle connection. Turning HTTP/2 off would also have done, and would fail with a proxy that speaks nothing else.
 `TestADeadHTTP2ConnectionIsNotUsedAgain` counted one connection for two attempts without the fix. A caller who passes an `HTTPClient` sets its pings.
+
+Topic: The API, clients and the page

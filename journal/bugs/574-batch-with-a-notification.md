@@ -4,3 +4,5 @@ Found by a model that tested the clients. The call in the batch was carried out 
 
 The transport now passes a batch's notifications ahead on lines of their own, and refuses a message with no method, result or error. A bad member of a batch is refused on its own line. Each message is decoded once more.
 `TestMCPAnswersEachRequestUnderItsOwnID` got no answer to either line without the fix.
+
+Topic: The API, clients and the page

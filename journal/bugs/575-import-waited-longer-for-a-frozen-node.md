@@ -7,3 +7,5 @@
 **Fix.** After an attempt that has taken longer than the time for retries, it makes just one more. `TestAnImportLeavesAFrozenNodeAsSoonAsAnyOtherCall` took three minutes of a fake clock without that, and takes two.
 
 **Cost.** If the node thaws during that last attempt and refuses it, the import stops, and must be run again.
+
+Topic: Importing

@@ -15,3 +15,5 @@ By reading, a retried retraction whose parent is unknown is refused in the same 
 | Have a retraction name its finding | It changes the request and the block. |
 
 `test/outsider` does not excuse it, so a run can report `horizon` as broken. Its case is in `test/open`.
+
+Topic: Counting

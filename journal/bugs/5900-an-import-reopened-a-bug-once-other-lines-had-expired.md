@@ -9,3 +9,5 @@ Found by a model that tested from outside, at de97a1f too. Of a file's 20 observ
 **Test.** `TestAFileFromBeforeTheHorizonIsKnownByAnyOneLine`.
 
 **Cost.** The first import of such a file reads each of its findings, as a second import does.
+
+Topic: Importing

@@ -9,3 +9,5 @@ Found by a model that tested from outside, before any release had it. Line 4,000
 **Test.** `TestALineKeepsItsDateByOneOfALaterRound`.
 
 **Cost.** A new file is parsed twice, and the parents of its retractions and resolves are read twice.
+
+Topic: Clocks

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A resolve with its unused fields as n
 **Fix.** A null or empty `line` is absent. An undated line of a file that gives another is refused, since no release takes that and to replace it would lose it in silence.
 
 **Test.** `TestNoValueOfLineMakesAResolveNew`.
+
+Topic: Importing

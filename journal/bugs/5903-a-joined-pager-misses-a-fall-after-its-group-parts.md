@@ -12,3 +12,5 @@ named, which breaks the readers of `regroups` as released, and `TestAJoinedWatch
 **Not fixed yet.** Left to try: send those falls under a new parameter, which the pager leaves out for a node that does not know it.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

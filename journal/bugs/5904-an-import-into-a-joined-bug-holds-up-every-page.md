@@ -8,3 +8,5 @@ was newest first, and 10 s late otherwise. Without the link it took 0.2 s. No pa
 **Not fixed yet**, and nothing was tried. Left to try: pass over the claims that cannot change whether a group stands, as `lookAhead` does for a lone finding.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Importing

@@ -9,3 +9,5 @@ Found by a model that tested from outside. As in [5171](5171-finalize-misses-a-n
 **Test.** `TestTheNodeThatIsAskedHoldsTheLabBackIfItRunsAnOlderReleaseThanItAnnounced`.
 
 The tester also saw, once, a `finalize` through another node succeed within a second of the old node's return. That is 5171's limit: such a node is missed until a peer has reported it.
+
+Topic: Running a lab

@@ -7,3 +7,5 @@ Found by a model that tested from outside. A node gave a 201, was wiped and refi
 **Fix.** The [list of stored claims](K6-an-export-after-two-disks-are-lost.md#a-later-claim-that-survives) keeps it, whatever the note says.
 
 **Test.** `TestALostClaimIsNoticedThoughAnOlderOneWasSentAgainAfterARefill`.
+
+Topic: Backups and exports

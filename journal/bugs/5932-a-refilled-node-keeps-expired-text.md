@@ -11,3 +11,5 @@ To retire each dictionary that comes from a peer would reach more, but nodes wou
 A node that has dropped claims, and is then given such a dictionary by a restore, still keeps it until its next drop.
 
 **Test.** `TestALogThatWasFilledAfterADropRetiresItsDictionariesOnce`.
+
+Topic: Expiry

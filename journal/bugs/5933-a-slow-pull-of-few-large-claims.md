@@ -8,3 +8,5 @@ After 70 s the node had half of them, and refused reads. The same bytes in 6,000
 **Not fixed, and no fix was built.** The node does catch up, at the slow link's pace. Left to try: count bytes too, in `pull.isLarge` and `leavesToOthers`.
 
 **Fixed later.** A pull is large once its claims are seen to take over 4 MiB, and a rival pull takes their size from it. The node then had all 4,000 claims 3 s after the quick peer returned, in one run. `TestASlowPullOfFewLargeClaimsIsLeftToo` covers it.
+
+Topic: The mesh

@@ -7,3 +7,5 @@ Found by a model that tested the fix of [5172](5172-the-remedy-for-a-lone-key-de
 **Fix.** It adds the old bundle's records to the copy first.
 
 **Test.** `TestTheBundleOfANewFoundingTakesAwayNoRecordOfAFolderWhoseCopyIsStale`, with a power cut at each step.
+
+Topic: Running a lab

@@ -7,3 +7,5 @@ Found by a model that tested from outside, before any release had it. A fast clo
 **Fix.** It remembers them by group and date. By finding would not do, since one resolve closes all that are joined.
 
 **Test.** `TestABatchsMovesInOneGroupLeaveAnotherAlone`.
+
+Topic: Counting

@@ -17,3 +17,5 @@ makes the pager ask once more. It is left out if the finding is still down, with
 **Cost.** One more call for each finding that expired while the pager was away.
 
 **Tests.** `TestAFallHasTheHorizonOfTheDropThatMadeIt`, `TestAFallWaitsForANodeThatCannotSayItsHorizonJustNow` and `TestARiseFromBeforeADropIsNotToldAfterItsFall`.
+
+Topic: Watches and the pager

@@ -18,3 +18,5 @@ So reads stop for about eleven flushes and a commit of the index, on all nodes t
 **Not fixed.** Left to try: that wait with a bound, or a durable note of the horizon before the drop, by which a start drops again before it answers.
 
 Its case is `test/open/5964-a-kill-undoes-a-drop-that-readers-have-seen.py`.
+
+Topic: Expiry

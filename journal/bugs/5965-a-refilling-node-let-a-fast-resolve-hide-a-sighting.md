@@ -7,3 +7,5 @@ Found by a model that recorded clients' requests under faults. A wiped node that
 **Fix.** It asks what its own store had reached, which the record of arrivals knows during a fill too. A request from before the resolve came is still not moved.
 
 **Test.** `TestANodeInItsFirstFillKnowsWhichResolvesItHadHeard`.
+
+Topic: Counting

@@ -8,3 +8,5 @@ By the code the fall comes after `longestHold`, 15 minutes, so it is late and no
 **Not fixed yet,** and nothing was tried. Left to try: ask the node for the version's latest claim before taking it to lack that.
 
 **Ended** by [a change of rule](../design/a-pager-reports-the-present.md): the pager reports how things stand, and replays nothing. What is said above of open cases is from before that.
+
+Topic: Watches and the pager

@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [5901](5901-a-refused-line-at-th
 **Fix.** The condition is gone.
 
 **Test.** `TestAStatementKeepsItsDateThoughNoLineOfItsRoundIsHeld`.
+
+Topic: Clocks

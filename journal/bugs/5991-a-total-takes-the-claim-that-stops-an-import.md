@@ -11,3 +11,5 @@ Found by a model that tried to break the fix of [5191](5191-a-claim-withdrawn-by
 **Not fixed yet.** Left to try: keep them within a share of the total, as voided claims are.
 
 Its case is in `test/open`.
+
+Topic: Expiry

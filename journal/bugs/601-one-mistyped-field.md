@@ -15,3 +15,5 @@ result that lost its column would take another's subject.
 
 **Cost.** A result is decoded twice, once to find the bases; see [605](605-memory-of-a-report.md). A wrong type in what a whole run shares, such as
 its bases, still refuses the report.
+
+Topic: Importing

@@ -15,3 +15,5 @@ faults alone, and the importer names such a line before it is sent, so `--dry-ru
 400.
 
 **Cost.** One more pass over each line.
+
+Topic: Importing

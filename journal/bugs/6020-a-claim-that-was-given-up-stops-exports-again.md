@@ -7,3 +7,5 @@ Found by a model that tested the [list of stored claims](K6-an-export-after-two-
 **Fix.** A node erases the entries that such a word covers as it saves it, and those that the horizon passes within a second. To do both each second was too slow: the case wiped the node sooner.
 
 **Test.** `TestAClaimLeavesTheListOfStoredOnesOnceItIsGivenUpOrHasExpired`.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that tested the [list of stored claims](K6-an-export-after-two-
 **Fix.** It also reads the list while the manifest names any missing claim.
 
 **Test.** `TestALostClaimIsNoticedAfterARestartAndARestoreOfOthers`.
+
+Topic: Backups and exports

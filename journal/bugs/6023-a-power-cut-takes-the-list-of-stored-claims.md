@@ -10,3 +10,5 @@ No publishes shared that flush, and it left out the file's name and a node's fir
 **Not fixed.** Left to try: list a claim before its copies are confirmed, within the flush of the manifest that it waits for already, and mark it afterwards. An unmarked entry would then need a rule of its own. A flush each second would only narrow the gap.
 
 **Ended** with the list of stored claims: [an export now says what it vouches for](../design/what-an-export-vouches-for.md).
+
+Topic: Backups and exports

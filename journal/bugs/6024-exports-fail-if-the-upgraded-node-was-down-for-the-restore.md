@@ -7,3 +7,5 @@ Found by a model that tested the fix of [5532](5532-exports-fail-after-a-restore
 **Not fixed, and no fix was built.** The claim is truly lost, and the error names `found --again`, which gives it up.
 
 **Ended** with the list of stored claims: [an export now says what it vouches for](../design/what-an-export-vouches-for.md).
+
+Topic: Backups and exports

@@ -12,3 +12,5 @@ second keeps the right message for a report that is cut short or has no runs.
 **Test.** `TestALogMayStartWithJSON`. Without the fix: `SARIF version "1.4.2" is not supported`.
 
 **Cost.** None.
+
+Topic: Importing

@@ -13,3 +13,5 @@ retries as before.
 **Test.** `TestAByteLimitIsWaitedOut`, now with the client that the command uses. Without the fix it had been told of no wait.
 
 **Cost.** None.
+
+Topic: Importing

@@ -12,3 +12,5 @@ at 25% growth. Together these give 4.0 and 3.9; they were not measured apart.
 **Test.** `TestResultsAreNotHeldDecoded`. Without the fix, parsing 4.1 MB held 11.1 MB more. It covers the first of the three.
 
 **Cost.** More processor time, for a second decoding and more collections. It was not measured.
+
+Topic: Expiry

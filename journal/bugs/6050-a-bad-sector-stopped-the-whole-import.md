@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [5990](5990-a-refused-first-roun
 **Fix.** Reading ahead just ends there. The import names the error when it gets that far.
 
 **Test.** `TestReadingAheadNeitherStopsAnImportNorDatesIt`.
+
+Topic: The store

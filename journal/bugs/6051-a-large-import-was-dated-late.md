@@ -7,3 +7,5 @@ Found by a model that tried to break the fix of [5990](5990-a-refused-first-roun
 **Fix.** It starts once any wait for a refill or for the file's date is over.
 
 **Test.** `TestReadingAheadNeitherStopsAnImportNorDatesIt`.
+
+Topic: Importing

@@ -7,3 +7,5 @@ Found by a model that tested the fix of [6020](6020-a-claim-that-was-given-up-st
 **Not fixed, and no fix was built.** The error names `found --again`, which ends it. Left to try: clear the note too. A start keeps the list only if there is a note, so that needs another sign.
 
 **Ended** with the list of stored claims: [an export now says what it vouches for](../design/what-an-export-vouches-for.md).
+
+Topic: Backups and exports

@@ -5,3 +5,5 @@ Found by a model that tested the fix of [6021](6021-expired-claims-pass-for-lost
 **Not fixed.** The cause, the way out and what is left to try are those of [6052](6052-the-noted-claim-that-was-given-up-stops-exports.md).
 
 **Ended** with the list of stored claims: [an export now says what it vouches for](../design/what-an-export-vouches-for.md).
+
+Topic: Expiry

@@ -7,3 +7,5 @@ Found by a model that tested the fix of [6022](6022-a-restart-forgets-all-but-ei
 **Fix.** The look that makes room for them has found them missing too, so they take that room at once.
 
 **Test.** `TestSomeClaimIsKnownWhileAnyThatWasRecalledIsMissing`.
+
+Topic: Backups and exports

@@ -8,3 +8,5 @@ Only peer addresses were compared. `cluster init` and `enrol node` now also refu
 Choosing another port would have left the API where no page of the guide says it is. Two names of one machine are still not seen as one, nor is a new node compared with those enrolled earlier.
 
 Without the fix, two rows of `TestBadMembersAreRefusedByCause` "gave <nil>". It costs nothing.
+
+Topic: Running a lab

@@ -7,3 +7,5 @@ With `api = …` in `settings.toml`, a later `API = …` moved the API without a
 A name that is set twice, in whatever case, is now an error that gives the line. We first meant to refuse every name that is not in lower case. But a file that has only `API` works today and means one thing, and an upgrade must not stop that node.
 
 Without the fix, the new row of `TestBadSettingsAreRefusedByCause` "gave <nil>". The cost is that a node with both spellings does not start until one is deleted.
+
+Topic: Running a lab

@@ -10,3 +10,5 @@ Without the fix, `TestAnOperatorsTokenMayBeWrapped` got the line end back. It co
 
 The same reading confirmed a lead: a claim that held the operator's token was published, while one that held an agent's was refused. The guard now knows both, unless the operator's is under 16 bytes and so might be a word.
 Without that, `TestTheOperatorsTokenIsNotPublished` got 201. Each text of a claim is searched once more.
+
+Topic: Running a lab

@@ -6,3 +6,5 @@ An empty body with no length is now a broken connection, and is retried. So is a
 A first try took any empty refusal with a node's headers for cut. That would retry a 404 whose body a proxy had removed, and an existing test caught it.
 
 `test_a_reply_that_is_cut_in_its_headers_is_retried` raised "the reply is not from an echomem node" without the fix.
+
+Topic: The API, clients and the page

@@ -4,3 +4,5 @@ Found by a model that tested the clients. On a full disk `echomem findings > fil
 
 Standard output now keeps its first error, and the program checks it once, as it ends. That covers every command, where a check in each would miss some. The message says that the command was carried out, so that nobody publishes again for it. It costs nothing.
 `TestAnAnswerThatCannotBeWrittenIsAFailure` got exit status 0 without the fix.
+
+Topic: The API, clients and the page

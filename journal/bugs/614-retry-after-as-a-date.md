@@ -6,3 +6,5 @@ Both now read a date with their standard library, against their own clock. It co
 
 The first case still failed then, with seconds as well as a date. `import` makes one attempt by itself, to tell of a 429, and went straight on to the client's retries. It now waits first, as does the pager between its rounds of retries.
 `TestAnImportIsNotBackBeforeRetryAfter` was back at once without that.
+
+Topic: The API, clients and the page

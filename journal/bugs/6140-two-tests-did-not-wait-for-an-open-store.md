@@ -15,3 +15,5 @@ Those under a recorded load were left out, as were those that edit the program.
 
 The other failures in these runs came while the disk and the cores were full, and stores took up to 9 s to open: publishes got 202 for want of a second
 copy in 2 s, and lists were refused as too slow. Those answers are right, and the tests stay as they are.
+
+Topic: Tests

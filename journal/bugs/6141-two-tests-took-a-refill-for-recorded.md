@@ -23,3 +23,5 @@ The one to try is for a holder to answer a drain only once it has recorded its r
 
 [Its case](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) fails in 3 runs of 3, with all claims held, but only on a patched program. We could not show it on the real one. Delaying the holder's writes to its manifest
 holds up the drain as well, since both wait for that file, and delaying those to `manifest.tmp` or `arrivals` showed nothing either.
+
+Topic: Tests

@@ -8,3 +8,5 @@ The mean was 1.88 s without the rule, and 1.60 to 1.66 s with it, against a limi
 **Fix.** The rule's scenario is now `TestASearchWastesNoTimeOnLevelPeers`, which counts the dials that follow word of a heal. Without the rule it fails on 20 seeds of 20. Both tests are unchanged.
 
 We first tightened the limit to 1.8 s. That passed on CI's four seeds, but was fitted to them, so we undid it.
+
+Topic: Tests

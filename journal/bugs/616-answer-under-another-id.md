@@ -4,3 +4,5 @@ Found by a model that followed up the tests of the clients. The SDK reads an id 
 
 Such a request is now refused under its own id, and nothing is done. Serving it would need a table that maps ids both ways, in cancellations too, for ids that the protocol advises against or JavaScript cannot hold.
 `TestMCPAnswersEachRequestUnderItsOwnID` got those two wrong ids without the fix.
+
+Topic: The API, clients and the page

@@ -15,3 +15,5 @@ The pager had a second way to the same end, found by reading. If it took the nod
 **Cost.** While a watch is before a member's oldest held claim, it goes through that member's earlier steps in memory. No format changes.
 
 **Tests.** `TestAJoinedWatchThatStartsAfreshEndsWithTheGroupsPresentLeader` and `TestAFindingThatLostTheLeadInAReplayFallsWithItsGroup`.
+
+Topic: Watches and the pager

@@ -11,3 +11,5 @@ The first must stop if that claim expires, so the second does too.
 Left to try: save the place after each claim, which narrows this to one claim, at a flush of the output and of the state for each.
 
 **Fixed.** The follower notes each claim that it has printed in a second file, which it never flushes, and believes only while the file system has stayed mounted. A flush for each claim would have cost one for each line of output.
+
+Topic: Watches and the pager

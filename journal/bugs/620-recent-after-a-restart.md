@@ -5,3 +5,5 @@ Found by a model that tested the counts. The figures of the last five minutes ar
 The log does not say when a claim was accepted, and its `at` is the signer's choice, so the figures cannot be rebuilt. `recent_seconds` now gives the time since the restart, until that is 300.
 
 `TestAgentsSaysHowLittleItHasSeenSinceARestart` printed "it claims to cover 300 s". It cost nothing.
+
+Topic: The API, clients and the page

@@ -13,3 +13,5 @@ The test could have waited for the record instead, but it sees only what the API
 **Test.** `TestANodeThatHasBeenCountedOwesNothingAfterACrash` kills a node in the millisecond in which it is counted. Without the fix it stays at 3 connected of 4, on both seeds tried.
 
 **Cost.** A refilled or rebooted node is counted up to one flush later.
+
+Topic: The mesh

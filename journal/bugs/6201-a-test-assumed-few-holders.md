@@ -6,3 +6,5 @@ Three nodes were holders, so three were left, which is no majority. They were ri
 **Cause.** The test was wrong. A node that waits for a second copy asks another peer whenever one is slow, so any number may hold one. That slow replies made the three is inferred: the logs do not record it.
 
 **Fix.** The test enrols as many more nodes as its survivors need for a majority, which is none as a rule. It kills and asserts what it did before. It passed eight runs, and six with newcomers forced.
+
+Topic: Tests

@@ -7,3 +7,5 @@ On busy cores the growth ranged from -75 to 78 MiB, and passed the limit in 4 ru
 
 **Fix.** Its stores keep their logs plain. The limit and the peer's requests are the same. In 96 such runs the growth was -11 to 4 MiB, and 1 MiB in most.
 The peer now always fetches from plain files. Before, it did so unless packing happened to end first.
+
+Topic: Tests

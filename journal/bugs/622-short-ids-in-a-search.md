@@ -16,3 +16,5 @@
 **Test.** `TestAFindingIsFoundByAShortStartOfItsID` printed "it is found by 4 digits: got false".
 
 **Cost.** A word of four hex digits, such as `2031`, also lists one finding in 65,536 by its id.
+
+Topic: The API, clients and the page

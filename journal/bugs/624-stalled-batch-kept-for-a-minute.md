@@ -6,3 +6,5 @@ The batch's reader looks ahead for a byte-order mark and ignores the error, coun
 Now a call's first error in reading is final, whoever ignores it, which [the check of a token](210-ended-token-in-open-requests.md) needs too.
 
 `TestAStalledBodyIsGivenUpAfterOneWait` tries every call that has a body. Without the fix it printed "POST /v1/claims/batch: got 1m0s, want 30s". The fix costs nothing.
+
+Topic: The API, clients and the page

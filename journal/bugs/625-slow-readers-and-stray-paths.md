@@ -9,3 +9,5 @@ Found by an earlier check.
 | `/v1//status` got a 307 with no coverage headers. | The router redirects such a path before any handler runs. | The headers are set first. The redirect stays, since scripts that join an address ending in `/` follow it today. |
 
 Without the last two, `TestUnroutedRequests` reached the page for `/claims`, and printed "the coverage of a redirect: got , want 2/3". Each request's path is searched twice more.
+
+Topic: The API, clients and the page

@@ -10,3 +10,5 @@
 | A node of another version was logged as misbehaving. | Its Hello could not be read. | Every Hello [begins alike](../design/a-wire-that-grows.md), and the peer is named in `warnings`. | `TestAPeerOfAnotherVersionIsAWarningAndAReason` |
 
 `TestPrometheusAcceptsTheRulesAndTheDashboardsQueries` runs that file. **Cost.** A script that stopped a node with SIGHUP must use SIGTERM.
+
+Topic: Running a lab

@@ -14,3 +14,5 @@
 | An address that was cut short blamed the node. | It says that the id is not whole. | The same |
 
 They cost nothing but the API's new field.
+
+Topic: The API, clients and the page

@@ -11,3 +11,5 @@ so the delay is worse than it was. A claim whose node lacks its parent waits for
 The old limit of 165 ms stayed out of reach, since a wave lasted 175 ms by choice.
 
 **Fixed** by [shorter waves](../design/the-pace-of-waves.md). The test has its first load and its limit of 165 ms again.
+
+Topic: Tests

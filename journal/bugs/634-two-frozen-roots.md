@@ -22,3 +22,5 @@ That test was also the scenario of the rule "a busy lab beats faster". With the 
 
 The change also shifted the draws of `TestALongHealIsSharedOutAndRefusesNoPublish`, which then passed on two seeds of three with the rule "a busy neighbour is not compared with" off (12 comparisons a node on one, against a limit of 14).
 That rule now has a scenario of its own, `TestANeighbourIsNotComparedWithUntilItsBacklogHasEnded`.
+
+Topic: The mesh

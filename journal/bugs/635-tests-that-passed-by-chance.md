@@ -16,3 +16,5 @@ For the rules, we considered letting a scenario fail on any of CI's four seeds. 
 
 A model that had written none of these changes judged the pause's test and the guide's as strict as before, and the rebuild's stricter. It judged two narrower. Nothing now shows that the three rules matter in a whole lab,
 and the fsync's test no longer has background work meet the broken disk first.
+
+Topic: Tests

@@ -35,3 +35,5 @@ it would be false as soon as a covered node had acknowledged a claim that cites 
 
 **Fixed** by [receipts](../design/receipts.md), which let a watermark pass a backlog. The rule that kept a node ready under 45% is gone.
 `TestEachNodeCoversItsOwnSideThroughAHeal` and `TestANodeThatLacksAClaimOfItsSideRefusesReadsAndStopsNoOther` hold both halves.
+
+Topic: The API, clients and the page

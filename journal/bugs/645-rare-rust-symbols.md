@@ -7,3 +7,5 @@
 **Fix.** Both are allowed. `TestRareRustSymbolsAreNotTakenForOtherOutput` gets "refused" without it; its first form only counted the faults, and passed either way. It costs nothing.
 
 That model also saw, once each, a frame from an included `gen.in` lose its file, and a method of `impl P for fn(usize) -> u8` get two names in short and full backtraces. Those are [701](701-rust-frames-with-two-names.md).
+
+Topic: Importing

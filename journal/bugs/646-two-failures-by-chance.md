@@ -12,3 +12,5 @@ last, and another was closed in its place. The test now waits for the lane's own
 Neither fix costs anything.
 
 The run before last had failed ten tests of real processes, while another job took the machine's load to 390. They passed in both runs after it.
+
+Topic: Tests

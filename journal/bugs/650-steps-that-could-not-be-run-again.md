@@ -12,3 +12,5 @@ Found by a model that ran each step twice, and cut short, with stand-ins for SSH
 Starting whatever folder is there would have been simpler, but might start a retired machine, or another lab's.
 
 `TestTheGuidesCopiesAreWholeOrChangeNothing` failed without the first fix. `TestTheOperationsGuide` now runs the last two steps three times, and failed on the old text. Only the first case has cut `upgrade_all` short, and it now holds. There is no cost.
+
+Topic: Running a lab

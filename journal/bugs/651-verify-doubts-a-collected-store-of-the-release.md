@@ -14,3 +14,5 @@ is called sound. It is what the store's own release says of it, and a start stil
 
 **The rest.** Every release's index begins its last commit with how many claims it held, and names the log's last drop. Where no manifest says what was flushed, `verify` now reads that before the rebuild,
 and reports a store that holds fewer with no drop since. Test: `TestVerifyFindsThatACollectedStoreOfAReleaseHasLostRecords`. Records that came after that commit, on a node that was killed, are still not vouched for.
+
+Topic: The store

@@ -7,3 +7,5 @@ By reading, the window of claims that are abroad opens only when they come back 
 No fix was tried: the window is what guards the lab against overload, and there was no time to test a change to it.
 
 **Fixed** by a longer wait where nothing shows an overload, and by ignoring the children of a node that hears no tree: see [the size of the window](../design/the-size-of-the-window.md). Twelve rounds on real processes gave no 429. `TestANodeWhoseNetworkFlapsRefusesNothing` has the case.
+
+Topic: The mesh

@@ -27,3 +27,5 @@ The old program had 8 `local` of 250 in the first case, and this one has none. T
 The fix also moved the line that `TestEachRuleHasAScenarioThatFailsWithoutIt` switches off, which failed until that row followed it.
 
 **Cost.** Such a publish still takes 1.5 s. Where a peer really needs longer, a second is asked as well. No format or protocol changed.
+
+Topic: The mesh

@@ -15,3 +15,5 @@
 **What was done.** The import waits for a node that is catching up. A copy in a second finding is not used to place later crashes (`TestACopyThatBeganAFindingDrawsNoOthersThere`).
 
 **Closed** by [naming a crash by its log alone](../design/names-from-the-log-alone.md). A copy has its original's name on any node. The two functions of the case are now one finding, with a count of 1.
+
+Topic: Importing

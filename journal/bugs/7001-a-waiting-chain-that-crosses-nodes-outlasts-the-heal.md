@@ -6,3 +6,5 @@ At 8f388021, 60 s after the heal, all nodes held 6,142 of the 8,001 claims, and 
 **Cause.** A pending claim is only on its node and one keeper, and pulls bring only accepted claims. So each link is released only after a trip between nodes.
 
 Its case is `test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py`.
+
+Topic: The mesh

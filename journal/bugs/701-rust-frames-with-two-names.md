@@ -14,3 +14,5 @@
 **Test.** `TestBothManglingsGiveATypeOneName` and `TestAnIncludedFileOfAnyNameIsARustFramesSource` got the names above without the fix.
 
 **Cost.** Those subjects change, and their runs with them.
+
+Topic: Importing

@@ -25,3 +25,5 @@ By a model that had written none of the above. The ideas were reasoned, and not 
 | --- | --- |
 | Date every pipe by the import's start. | A crash that follows a resolve is hidden, which was 491. |
 | Do so unless the node holds a later resolve. | A split hides the resolve, and so the regression. And the second history counts 1. |
+
+Topic: Importing

@@ -11,3 +11,5 @@ and the node uses it in place of its own dial. Publishes, handovers, audits and 
 **Tests.** `TestANodeThatCannotDialGetsSecondCopiesAndDrains` printed "not stored within 2s" without the fix, for roots and leaves in labs of 3 and 30. `TestANodeThatCannotDialGetsItsPendingClaimsBack` has the reclaim.
 
 **Cost.** A new flag in Hello and one in CallBack. The last release skips both, opens a repair link instead, and so keeps no copies for such a node. Each such link waits for one dial to fail, which takes up to 1.5 s, so a first publish may still get 202.
+
+Topic: The mesh

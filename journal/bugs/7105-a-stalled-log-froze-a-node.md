@@ -13,3 +13,5 @@ Past 1 MiB they are dropped, and a later line says how many. `TestANodeOutlivesT
 - A queue that never waits, which was the first draft. A panic or a kill would lose the last lines, which are the ones that are wanted. Tests that read the log after seeing a status would race too.
 
 **Limits.** A reader that takes just under 50 ms for each line slows the node by that much a line. A node that failed while its log was stalled did not exit, which is [now fixed](8750-what-the-rules-for-sites-and-absent-nodes-missed.md).
+
+Topic: The store

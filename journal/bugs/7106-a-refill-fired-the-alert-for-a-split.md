@@ -9,3 +9,5 @@ One node of four filled an empty disk over a slow line, and `EchomemSplit` fired
 **Not chosen.** Counting only ready nodes would be silent when a rack is cut off, and in a split into three, where no side answers.
 
 **Limit.** A refilling node that has also dialled a dead machine has that warning, and still fires the alert.
+
+Topic: The mesh

@@ -7,3 +7,5 @@ Rekeyed nodes are newcomers until they have caught up, and newcomers are not wai
 A retired node whose disk is in doubt now waits for newcomers too. Making them count everywhere would have let a new node acknowledge claims before the lab knew it ([390](390-new-node-in-an-all-retired-lab.md)).
 
 `TestAWipedNodeOfARetiredLabAwaitsThoseThatAreRekeyed` fails without the fix. The cost is that such a node, with no sound majority to catch up from, waits for a newcomer that announced itself and died.
+
+Topic: Running a lab

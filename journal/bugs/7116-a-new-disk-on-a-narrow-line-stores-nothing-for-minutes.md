@@ -4,3 +4,5 @@ One node of four starts on an empty disk, behind a line of 1.2 Mbit/s. The lab h
 At 8f388021 the node had by then received 10.5 MB, and held 1,644 claims. That is one run, on a busy machine. [The new rules for pulls](../design/live-work-comes-first.md) did not mend it.
 
 Its case is `test/open/long/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.py`.
+
+Topic: The mesh

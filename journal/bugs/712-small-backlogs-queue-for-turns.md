@@ -22,3 +22,5 @@ We found no cause for that: the change that was kept for 517 acts only once a no
 **Test.** `TestSmallBacklogsOfSlowPullersDoNotQueue`, in the simulation, agrees in 25 s on each of four seeds. With the rule it has not after 40 s on any of them.
 
 **Cost.** Bug 517, which has shown only in the simulation, is open again.
+
+Topic: The mesh

@@ -14,3 +14,5 @@ A like delay shows now and then with 4,000 claims, where all reach all: one run 
 **Fixed.** A peer that is not itself slow leaves out a turn whose holder takes under a frame a second. A prototype did so after 250 ms; we chose a second so that an ordinary slow store keeps its turn.
 On real processes, 6,000 claims agreed in 43 s. `TestLargeBacklogsOfSlowPullersDoNotQueue` takes 41 s, and had not agreed in 60.
 A hub whose own line is narrow now grants every turn, and its pullers move to other peers after 2 s. That was not measured.
+
+Topic: The mesh

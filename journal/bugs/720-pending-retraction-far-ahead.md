@@ -9,3 +9,5 @@ An agent on the other side derives from that claim, retracts the derivation, and
 Refusing the observation would shut an agent out of a finding, after one slip, until an operator purges the pool.
 
 **Fixed** in [version 6 of a block](../design/version-6.md), by a retraction's own time, which no parent raises. `TestAPendingRetractionDoesNotTakeItsParentsClock` has it.
+
+Topic: Counting

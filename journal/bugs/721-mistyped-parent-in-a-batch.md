@@ -11,3 +11,5 @@ Leaving out every item that is so far ahead would be simpler. But the retraction
 **Test.** `TestAMistypedParentDatesNoOtherClaimOfItsBatch` got 2126 without the fix, directly and through a relay.
 
 **Cost.** One look-up for each parent that is over 10 minutes ahead.
+
+Topic: Clocks

@@ -32,3 +32,5 @@ Without the fix, `TestALateRetryWaitsForARefill` got 202 and another id. Both fo
 A request that was first made before its node started waits for the refill, or after a reboot for a majority and one more. An `import` that began before then waits for it too ([751](751-import-stops-in-a-refill.md)). Other publishes read two clocks more.
 
 Seen only by reading: an old image of a whole machine that resumes unnoticed ([309](../../README.md#known-issues)) does not know that it should refuse.
+
+Topic: Counting

@@ -9,3 +9,5 @@ A `default_at` may be ten minutes ahead, so the exact rule is to refuse all that
 observation for ten minutes, against the promise that a node which is catching up takes publishes. We did not build it. Agents run on their node's machine by default, and share its clock.
 
 **Fixed** by a narrower rule. A late retry does harm only if the node moves it past a retraction, and a new request from a right clock seldom needs moving. So while its disk is doubted, a node gives 503 to a `default_at` that it would have to move, unless it holds that claim. The price: an agent with a slow clock that retracts and observes at once waits for the refill. `TestADoubtedDiskMovesNoRequestPastARetraction` got an id before.
+
+Topic: Clocks

@@ -13,3 +13,5 @@
 **Cases.** They were a part before the whole, and two parts with no report in common. The three rows of the fix's test that needed it went with it.
 
 **Closed** for leaks, by [one run for each process](../design/names-from-the-log-alone.md) whose address is randomised. Other faults followed in [1200](1200-excerpts-of-a-recovering-process.md).
+
+Topic: Importing

@@ -20,3 +20,5 @@ Giving every fault an `at` was not done: one that truly follows a retraction fro
 
 **A third fix.** An import read its files in turn, so a crash that waited in a second pipe was dated when the first closed, and could still follow a retraction. Each later pipe is now read at once into an unlinked temporary file,
 with the time of each part (`importer/spool.go`). `import-second-pipe.txtar` is the test. Lines keep the order of their files, since a correction in the second may answer a retraction in the first.
+
+Topic: Clocks

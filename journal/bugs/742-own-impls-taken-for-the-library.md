@@ -11,3 +11,5 @@
 **Cost.** Those subjects and runs change.
 
 **What is left.** With the newer mangling and no debug data, nothing tells. Two such functions in one file with the same callers are one finding, as overloads are.
+
+Topic: Importing

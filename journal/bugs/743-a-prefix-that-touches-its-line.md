@@ -9,3 +9,5 @@
 **Test.** `TestAPrefixThatTouchesItsLineLeavesTheRun`, which fails without the fix.
 
 **Cost.** The run of a log with such a prefix changes, to that of the log without.
+
+Topic: Importing

@@ -13,3 +13,5 @@
 **What was left.** The log lacks the rest: a closure's own number and package, and whether a part of its name that is not on the stack is a caller or a receiver. Dropping all three would join different closures of one function, and putting the line in their place would part every closure's crash when its line moves.
 
 **Closed** by [naming a crash by its log alone](../design/names-from-the-log-alone.md). A closure whose maker may have been inlined is named as that maker's first.
+
+Topic: Importing

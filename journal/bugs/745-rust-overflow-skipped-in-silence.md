@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What is left.** Rust gives no place for an overflow, so it cannot be named.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestABracketInQuotesIsNoPartOfARustName`, which fails without the fix.
 
 **Cost.** Those subjects and runs change.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestOutputNeverTakesARustFramesSourceInSilence`, which fails without the fix.
 
 **Cost.** Such logs change their subject or are refused. Of 400, 352 now give one subject, and the rest are refused or warned of.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAFaultInALibraryIsNamedByItsCallersToo`, which fails without the fix.
 
 **Cost.** Those subjects and runs change. A bug of the library itself is now a finding for each of its callers, as with headers.
+
+Topic: Importing

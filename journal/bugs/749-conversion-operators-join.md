@@ -9,3 +9,5 @@
 **Test.** `TestTwoClassesConversionsAreTwoFindings`, which fails without the fix.
 
 **Cost.** The second such function gets a subject with its scope.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestMethodsLeaveAStaticFunctionOfTheirNameInNoDoubt`, which fails without the fix.
 
 **Cost.** None.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAnImportWaitsOutARefill`, which fails without the fix.
 
 **Cost.** The wait has no limit.
+
+Topic: Importing

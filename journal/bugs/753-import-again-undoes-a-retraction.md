@@ -7,3 +7,5 @@ Found by a model that read the fix for [740](740-part-of-a-log-imported-first.md
 **Test.** `TestAWholeLogStaysWithdrawnThoughItsStartCameFirst` saw a claim published before.
 
 **Cost.** 740 is open again.
+
+Topic: Importing

@@ -12,3 +12,5 @@ Moving every fault whose runs are all held would take the credit from a pipe tha
 **Cost.** A read for each piped fault: 20,000 took 18 s in place of 12. A moved copy does not show that a run came before a resolve, so the finding stays as open as the other agent's import left it.
 
 **What is left.** If the other agent has only a part of the log, the rest counts again, which is [740](740-part-of-a-log-imported-first.md).
+
+Topic: Importing

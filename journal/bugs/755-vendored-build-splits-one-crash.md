@@ -13,3 +13,5 @@ Found by a model that read the fix for [748](748-faults-deep-in-a-go-package.md)
 **What was left**. A module that `replace` takes from a local folder looks like the program's own. That still splits a crash. A program built by `go install app@v` looked like a dependency too, until [806](806-checkout-below-vendor-is-a-library.md). Going back to three frames for all would join different bugs again, which is worse.
 
 **Closed as a limit.** [No log can tell](../design/what-a-log-cannot-say.md), so `--library` says.
+
+Topic: Importing

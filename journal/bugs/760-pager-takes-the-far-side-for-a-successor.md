@@ -24,3 +24,5 @@ If a report rested on a claim that died with its node, the finding's fall waits 
 
 **What is left**, by reading. Two states that each hold a different part of one node's claims, with the same number and greatest clock or more, are not told apart. In a finding with claims from before the horizon, only clocks show a lack.
 A report by an earlier release has no shares until a new watch names its finding: see [762](762-from-now-and-roots-dated-ahead.md).
+
+Topic: Watches and the pager

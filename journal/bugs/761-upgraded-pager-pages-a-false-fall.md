@@ -11,3 +11,5 @@
 **Test.** The row is back. Without the fix it `reported the fall of ["undated" "old"]`.
 
 **Cost.** If such a finding really expires before a watch has named it, its fall is reported only once the node covers the whole lab.
+
+Topic: Watches and the pager

@@ -13,3 +13,5 @@ Asking for each listed finding's version would cost a call for each, and would d
 A row with such roots in the latter passed without the fix, since the test ends before the pager asks after a disputed finding, so it was not kept.
 
 **Cost.** The state file is written once more after the first watch has named what stands.
+
+Topic: Watches and the pager

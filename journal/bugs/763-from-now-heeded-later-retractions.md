@@ -28,3 +28,5 @@ A first fix gave the right pages and was taken out, as it held them all back. It
 **What is left.** A node does not say of a retraction that it is voided. If one from before the start is followed by a true one during the wait, the first is heeded. By reading, so is a retraction that comes between the lists and the explanation of a finding that has changed.
 
 **Fixed** by [the node's record of arrivals](../design/arrivals.md). The pager asks its node what stood, and the code described here is gone. The test is `watch-from-now.txtar`.
+
+Topic: Watches and the pager

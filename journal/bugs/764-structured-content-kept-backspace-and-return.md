@@ -9,3 +9,5 @@
 **Test.** `TestEveryControlCharacterButALineBreakAndATabIsSpeltOut` failed on the three without the fix.
 
 **Cost.** A body with Windows line ends shows `\u000d` at each in the structured content.
+
+Topic: The API, clients and the page

@@ -11,3 +11,5 @@ Two ways with one field were weighed and not tried. The signing time alone would
 **Test.** `TestOneLooseningIsNotTakenForTwoAsItsTimeAdvances` believed the lacking node without the fix.
 
 **Cost.** One more field in the events and answers of a lab whose policy has been loosened.
+
+Topic: Watches and the pager

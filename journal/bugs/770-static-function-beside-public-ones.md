@@ -20,3 +20,5 @@ Once a finding holds both forms, the guess was wrong, and every scope of that na
 **Test.** `TestWhatGccPrintsWithAScopeIsNotWhatItPrintsWithout`. Its namespaces of gcc's and its two moves failed without the fix. The first row was also run on gcc's real logs.
 
 **Cost.** For a static function that is taken for public, gcc's and clang's first reports meet only if the callers' lines agree too. What is left is [772](772-static-functions-in-capital-namespaces-join.md).
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAConversionHasTwinsLikeAnyMethod`, which failed without the fix.
 
 **Cost.** Such a log publishes both crashes.
+
+Topic: Importing

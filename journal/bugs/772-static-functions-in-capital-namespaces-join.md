@@ -20,3 +20,5 @@ Two more differences showed in a dry run, both in a class that only its own file
 **Closed** by [naming a crash by its log alone](../design/names-from-the-log-alone.md), for the conversion and `operator new`. gcc's two `get` are still one finding: that is 449's pair, which [no log can tell apart](../design/what-a-log-cannot-say.md).
 
 A later attempt to refute that [failed too](449-gcc-and-clang-split-a-crash.md#another-attempt-to-refute-it). gcc's `open` at a new line is `pcx::open` in one history, and `tga::open` after an edit in the other.
+
+Topic: Importing

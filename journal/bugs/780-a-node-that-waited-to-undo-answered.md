@@ -27,3 +27,5 @@ A peer that still covers 45% of the lab goes on answering, as it does when a nod
 ## Cost
 
 A node refuses reads while it undoes a drop. No format or protocol changed.
+
+Topic: Expiry

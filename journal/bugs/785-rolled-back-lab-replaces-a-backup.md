@@ -12,3 +12,5 @@ Since [850](850-healthy-lab-stops-its-backups.md) a false alarm costs one failed
 To doubt a file whose latest claim is gone would catch a lab that went back, but also each export of a healthy lab that exports less often than it keeps claims.
 
 **Closed** by [one rule](../design/replacing-an-export.md) in place of all of the above: an old file goes only if the new one has all its claims.
+
+Topic: Backups and exports

@@ -14,3 +14,5 @@ What a marking has doomed only shrinks. It follows a count that rises, and not o
 ## Not tried
 
 A marking could count as out of date once a finding that it has kept whole loses a witness. But no horizon stops a young retraction, as it stops an old claim, so a steady flow of them would spoil every marking.
+
+Topic: Expiry

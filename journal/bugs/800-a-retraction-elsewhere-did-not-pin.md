@@ -15,3 +15,5 @@ Ten seconds later every node dropped the finding for good.
 The marking's random model could not have found this: its conclusions do not fall with their roots, and still do not.
 
 **Cost.** Between a marking and its drop, each retraction reads the list of its agent's later conclusions. No format or protocol changed.
+
+Topic: Expiry

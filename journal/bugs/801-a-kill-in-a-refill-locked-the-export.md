@@ -16,3 +16,5 @@ The log does not say which claims were signed here, so a start now counts only t
 **What remains**, by reading. A backdated publish in the last second before a power cut can pass for a lost claim. After two losses in a row, a claim from between them can still go uncounted.
 
 **Cost.** `flushed` is 8 bytes longer.
+
+Topic: Backups and exports

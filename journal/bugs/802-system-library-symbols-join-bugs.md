@@ -18,3 +18,5 @@ Real logs of gcc and clang with zlib, OpenSSL and libxml2 gave one name for each
 So there its callers' bugs still join, and a machine without the debug data names them otherwise.
 
 **Closed as a limit.** [No log can tell](../design/what-a-log-cannot-say.md), so `--library` says.
+
+Topic: Importing

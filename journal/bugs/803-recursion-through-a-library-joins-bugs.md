@@ -9,3 +9,5 @@
 **Test.** `TestARecursionThroughALibraryIsNamedByTheProgramToo`, which fails without the fix. Real Go builds, optimised and not, gave one name each for a recursion through `encoding/json` and one inside `encoding/xml`.
 
 **Cost.** Those subjects and runs change. The sanitizers print only the top of a stack, so there a recursion wholly inside a library is named by the library alone.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAFetchedCrateNeverNamesAPanicAlone`, which fails without the fix.
 
 **Cost.** Such a panic needs `RUST_BACKTRACE=1`. With no debug data its subject and run change.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAFetchedCrateNeverNamesAPanicAlone`, which fails without the fix.
 
 **Cost.** Those subjects and runs change.
+
+Topic: Importing

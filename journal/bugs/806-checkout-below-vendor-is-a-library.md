@@ -10,3 +10,5 @@ If a stack still has only libraries, each keeps three frames, since any may be t
 **Test.** `TestAProgramHasOneNameWhereverItLies`, which fails without the fix. A real crate below `vendor` had the names that it has elsewhere, in its main thread and in another.
 
 **Cost.** Those subjects and runs change. In such a program, a thread without `main` that passes through further libraries may have more frames in its name than a checkout elsewhere gives.
+
+Topic: Importing

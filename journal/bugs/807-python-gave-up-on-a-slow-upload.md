@@ -25,3 +25,5 @@ Both clients then say that the node did not answer, though it stores the batch. 
 | Ask with `Expect: 100-continue` | Go's server then closes the connection after each refusal, which is dear in an overload. |
 
 `TestOnlyACallerThatAsksHearsThatItsUploadIsArriving` and `TestAnUploadThatTheNodeSaysIsArrivingIsNoTimeOut` cover the two ends.
+
+Topic: The API, clients and the page

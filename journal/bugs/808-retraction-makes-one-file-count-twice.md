@@ -16,3 +16,5 @@
 The same holds if Bo's file differs from Ada's, since no claim but hers ties his name to Cy's file. Across a split, or at the same moment as Ada, Bo does not see her pair and sends no second claim.
 
 **Fixed** in [version 6 of a block](../design/version-6.md), by one claim that has both the name and the file, and ties them even once it is retracted. `import-runs.txtar` has it.
+
+Topic: Importing

@@ -14,3 +14,5 @@
 Both need a password with unescaped marks. We did not try to mask up to the last `@`, since that would take the host from addresses such as `http://web:8080/@scope/pkg`. The case also holds the forms that [907](907-url-secrets-published-again.md) leaves.
 
 **Closed** by [publishing only what is listed](../design/publishing-only-what-is-listed.md), which replaced these rules. `TestAnOddAddressHidesNoSecret` has the forms that were left.
+
+Topic: The API, clients and the page

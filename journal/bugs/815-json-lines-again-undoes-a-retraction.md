@@ -21,3 +21,5 @@ A file may itself retract and then observe again. So once an import has had a re
 **What that left.** A line with neither `run` nor `at`, which includes an undated derivation, still comes back. It cannot be told from a new observation in the same words, and to skip that would lose it. By reading, a later retraction that names the very claim that the file retracts is taken for the file's own.
 
 **Fixed** in [version 6 of a block](../design/version-6.md), by a key that names the line's place in an unchanged file. `import-lines-again.txtar` has it.
+
+Topic: Importing

@@ -11,3 +11,5 @@ Found by a model that tested the clients.
 **Test.** `test_a_refusal_is_heard_though_the_node_stops_reading`, which without the fix got "Connection reset by peer". The first case then raised the 401 after 5 s.
 
 **Cost.** None. The first try worked.
+
+Topic: The API, clients and the page

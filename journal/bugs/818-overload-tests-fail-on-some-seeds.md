@@ -18,3 +18,5 @@ We guessed that the window's least trip creeps up under its own queue. Letting i
 A lower target for the median would cure it, at a cost in what batches store ([the size of the window](../design/the-size-of-the-window.md)). It stays open.
 
 At cdaca993 the case failed as it should: seeds 501 to 1,100 passed, and seed 1,184 gave 610 ms.
+
+Topic: Tests

@@ -9,3 +9,5 @@ Found by a model that read the client. With one of three nodes killed, `explain(
 **Test.** `test_an_echo_counts_once_and_a_second_observer_twice` got `(0, 0)` for `(3, 3)` without the fix.
 
 **Cost.** None.
+
+Topic: The API, clients and the page

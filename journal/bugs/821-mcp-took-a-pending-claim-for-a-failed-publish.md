@@ -9,3 +9,5 @@ Found by a model that tested the clients. `explain` of a pending claim said "unk
 **Test.** `TestMCPSaysThatAClaimIsPending` got the old words without the fix.
 
 **Cost.** None.
+
+Topic: The API, clients and the page

@@ -9,3 +9,5 @@ Found by a model that tested the clients. `echomem findings --search ' '` listed
 **Test.** `search.txtar` saw the command succeed without the fix.
 
 **Cost.** A `q` of only spaces is now a 422, as an empty one already was.
+
+Topic: The API, clients and the page

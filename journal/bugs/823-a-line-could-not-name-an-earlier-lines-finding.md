@@ -17,3 +17,5 @@ from the store, as a resolve sent next would, so 883 does not return. The import
 | Look for the finding earlier in the batch, have a resolve cite that item, and send batches with a `finding` in order | It worked, but a retried batch could make two resolves ([883](883-a-retried-batch-made-a-second-resolve.md)). A wrong answer is worse than a refusal, so it was undone. |
 | Have a resolve cite the earlier item if that is an observation, which cannot be pending | Not built. A retry that overlaps its first attempt could still choose another parent. |
 | Send the refused lines again afterwards | Not built. Such a line would then follow a retraction that comes later in its file. |
+
+Topic: The API, clients and the page

@@ -39,3 +39,5 @@ By a model that had written none of the above. These two histories still look al
 | Give the file's `ctime` as `built_at`. No user can set it, and a copy only makes it later. | We tried it on a node, through `--built-at`. An old log left the finding closed, and a new one opened it. But with the stamp made a minute slow, the new log left it closed: a hidden regression. |
 
 **Since then**, [a resolve lists what it closes](../design/a-resolve-lists-what-it-closes.md), and a report that the resolver had not seen is open by rule.
+
+Topic: Importing

@@ -18,3 +18,5 @@ The returning node is now level about 0.1 s after its start: retired or not, in 
 | --- | --- |
 | Dial the address in the new enrolment | Not built. That is the `--peer` of the command, and the folder keeps its own. |
 | Only keep the link, so that records are traded | Not built. The roster would still shrink until they came, and stay so if the link broke. |
+
+Topic: Running a lab

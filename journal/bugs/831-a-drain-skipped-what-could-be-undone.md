@@ -13,3 +13,5 @@ Found by a model that tested the operator's tools.
 **Test.** `TestANodeThatCanUndoADropIsNotDrained`, which without the fix got `drained: true`. The first case then ended with 20,010 claims on each node.
 
 **Cost.** After a full disk has forced a drop, the other nodes cannot be drained for the rest of the grace, 1 h by default. Nor can a node that dropped under a policy which it had heard of less than a grace before, as after it was down. A restart begins that wait again.
+
+Topic: Expiry

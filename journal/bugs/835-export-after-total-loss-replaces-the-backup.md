@@ -12,3 +12,5 @@ Found by a model that tested the operator's tools.
 We tried no stricter count, for lack of time. By reading, it would refuse for good on a wiped node whose lost claims have expired, or never had a second copy.
 
 **Closed** by deleting the count: [a lab of empty disks answers nothing](../design/founding-a-lab.md) until it is restored or founded again.
+
+Topic: Backups and exports

@@ -12,3 +12,5 @@ We first lowered the test's wait from 300 to 250 ms. When seed 3 failed there to
 The cause is not traced. The nodes changed uplinks more often in the runs with more comparisons, and each new link costs a pull.
 
 Its case is `test/open/long/8350-slow-jobs-still-make-more-pulls.py`.
+
+Topic: The mesh

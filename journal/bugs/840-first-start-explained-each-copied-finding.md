@@ -7,3 +7,5 @@
 **Fix.** The condition is back (`pager/fromnow.go`). The first page takes 3.3 s, for 1.7 s before 763's fix on the same node. The rest is the list of the later claims.
 
 **Test.** `TestFromNowMakesNoCallForEachCopyOrAncestor` counted 106 calls for 100 findings without it, and allows 20.
+
+Topic: Watches and the pager

@@ -9,3 +9,5 @@
 **Test.** `TestFromNowMakesNoCallForEachCopyOrAncestor` counted over 100 calls in its three chains without it. `TestFromNowAgreesWithWhatTheNodeHadSaid` passed with 12 other seeds too.
 
 **Cost.** By reading, there is still a call for each ancestor of a conclusion whose roots are withdrawn, and of every conclusion in a finding that a retraction did change.
+
+Topic: Watches and the pager

@@ -13,3 +13,5 @@
 **What was weighed.** Asking before each read would be exact, but a slow node would then hold up the program that writes the log. Asking once, at the start, would miss a retraction that is made while the pipe is open.
 
 **Fixed** by [the node's record of arrivals](../design/arrivals.md). A fault goes before a retraction only if that is dated after it and has a later `accepted_at` too. It takes no further call. The test is `import-after-retraction.txtar`.
+
+Topic: Clocks

@@ -12,3 +12,5 @@
 Heeding all that are dated within 5 s after the start was weighed, and not built. It would bring 763 back for those seconds in every lab, while this needs a fast clock as well as a node that is down.
 
 **Fixed** by [the node's record of arrivals](../design/arrivals.md). The pager asks its node what stood, and the code described here is gone. The test is `watch-from-now.txtar`.
+
+Topic: Watches and the pager

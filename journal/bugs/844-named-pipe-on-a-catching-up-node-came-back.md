@@ -7,3 +7,5 @@
 **Fix.** It takes the reason from the claim that it reads back anyway (`importer/copies.go`). It costs nothing.
 
 **Test.** `TestARetractedNamedRunTakesItsFilesRunsAlongOnANodeThatIsCatchingUp`, which fails without it.
+
+Topic: Importing

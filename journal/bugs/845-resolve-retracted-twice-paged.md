@@ -7,3 +7,5 @@
 **Fix.** Not if it also has one from before (`pager/asof.go`). It costs nothing.
 
 **Test.** The finding "f reopened" in `TestFromNowKnowsWhatStoodBeforeLaterRetractions`, which was paged without it.
+
+Topic: Watches and the pager

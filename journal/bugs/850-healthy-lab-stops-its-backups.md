@@ -20,3 +20,5 @@ The guide's `archive` does the same through `covers --replace`.
 **Cost.** The false alarm still fails one export. Each doubt leaves up to two files that only the operator deletes. After a real loss that is ignored for a night, the backup has its dated name, and a script that retries at once hides the failure.
 
 **Closed** by [one rule](../design/replacing-an-export.md) in place of all of the above: an old file goes only if the new one has all its claims.
+
+Topic: Backups and exports

@@ -20,3 +20,5 @@ Five pagers (the manual's recipe, `--if` alone, `--changes` with and without `--
 After each of 27 rounds, in six runs, their last words were compared with the findings, and none differed. Three of the runs had links, and two had expiry with a total.
 
 `TestAStreamBeginsAtOnceAndOnALineOfItsOwn` failed because its fake node never sent the hint `named`, for which `--from now` waits. It now does.
+
+Topic: Watches and the pager

@@ -16,3 +16,5 @@ Found by a model that tested the fix for [198](198-a-claim-dated-ahead-locks-the
 By reading, if the latest and half of the rest come back, new claims dated before the latest can make up for the other half. A count cannot tell them apart: that takes the lost ids.
 
 **Closed** by deleting the count: [a finished restore clears one flag](../design/founding-a-lab.md), however its claims are dated.
+
+Topic: Backups and exports

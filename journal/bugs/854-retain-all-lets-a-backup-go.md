@@ -13,3 +13,5 @@ Found by a model that tested the fix for [199](199-unflushed-node-exports-nothin
 **Test.** `TestWhatANewExportLacks`. The first case passes in both forms.
 
 **Cost.** If claims expire and the policy is then loosened, all between two exports, the second fails once, as in [850](850-healthy-lab-stops-its-backups.md). `TestAnExportReplacesOneWhoseClaimsHaveExpired` had wanted it to succeed, and now wants both files kept.
+
+Topic: Backups and exports

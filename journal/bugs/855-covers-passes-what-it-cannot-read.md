@@ -11,3 +11,5 @@ Found by a model that tested the fix for [199](199-unflushed-node-exports-nothin
 **Test.** `TestWhatANewExportLacks`. The first case passes. The time has no test.
 
 **Cost.** An export over a file that is no export fails once, and keeps that file.
+
+Topic: Backups and exports

@@ -52,4 +52,4 @@ It does, each way, and the node gives 503 meanwhile.
 - `salvage` under a policy, of a retired node with a flipped bit: it brought all but that claim and exited with 1. No retraction or resolve was undone.
 - Four nodes of 0.5.0 and 1,300 random claims, rolled forward, back, forward and finalized: no number of any finding changed, and each release read the other's backups and exports.
 
-Topic: Reviews and whole-lab checks
+Topic: Tests

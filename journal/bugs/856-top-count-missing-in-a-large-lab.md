@@ -9,3 +9,5 @@ Found by a model that tested the fix for [199](199-unflushed-node-exports-nothin
 **Fix.** The pages are followed. The first case passes.
 
 **Test.** `TestTheHighestCountIsFoundPastAnEmptyPage`.
+
+Topic: Backups and exports

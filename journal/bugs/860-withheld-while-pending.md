@@ -11,3 +11,5 @@
 **Cost.** None. A record that was signed before the fix stays as it is: withhold any accepted claim of that finding to name it.
 
 The same tester saw that the other claims of such a finding are `withheld` and still show their evidence. That is meant: only their body is the withheld text. The API guide said otherwise, and now says so.
+
+Topic: The API, clients and the page

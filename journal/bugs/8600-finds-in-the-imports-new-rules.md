@@ -34,4 +34,4 @@ But the rule joins where the design says to split, and it also joins under the o
 
 To retract a copy also withdraws the agent's own earlier observations in that finding, as any retraction does.
 
-Topic: Importers, agents and the page
+Topic: Importing

@@ -38,3 +38,5 @@ and the holder answers for them if that node goes away. The word is kept in memo
 Tests: `TestAHolderCopiesAnOldClaimThatStillWaitedOnItsNode` and `TestAHolderThatWasAwayGoesByNoEarlierWord`. On five real nodes the claim had two holders 20 s after its node's loss, and one before the fix.
 
 **Cost.** One more optional field in that answer, and 40 bytes of memory for each old copy. If the new holder is lost too while the node is still away, no further copy is made.
+
+Topic: The mesh

@@ -9,3 +9,5 @@
 By reading, the same holds for a claim with an `at` that had passed one dated over 10 minutes ahead.
 
 **Fixed** by refusing only those whose `at` is from before the node's start, as is done for `default_at`. Imports of logs send `default_at`, so they were never at stake. `TestADoubtedDiskTakesNoOldDatedRunThatItLacks` was taken before.
+
+Topic: Counting

@@ -11,3 +11,5 @@
 **Cost.** Requests whose `default_at` is from before such a refusal read their finding's claims once more, as those from before a start do. That was not measured.
 
 Seen only by reading: an item with an explicit `at` can follow a refused one that is dated over 10 minutes ahead, and a restart forgets a refused clock that is still in the future.
+
+Topic: Counting

@@ -9,3 +9,5 @@
 **Test.** `TestACursorWhoseClaimHasExpiredIsTakenOnlyWhereItWasGiven` got no error without the fix. The first case now gets 422, and with no rebuild all 20 claims.
 
 **Cost.** Cursors are 17 characters longer, and earlier ones are still read. One whose place has expired is now refused after any restart, also where going on would have been right.
+
+Topic: The API, clients and the page

@@ -50,3 +50,5 @@ At a load of 300, `TestCrashes` failed twice, by links that timed out and by ans
 
 The tightened checker then failed `TestAvailability` with an open count of "at least 8 and at most 7". One resolve had closed a report's date, and a later one its job's build.
 The lower bound asked each resolve about the later of the two times, and so took the report for open. It now asks about each time. The product's 7 was right.
+
+Topic: Counting

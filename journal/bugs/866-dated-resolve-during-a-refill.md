@@ -9,3 +9,5 @@
 **Test.** `TestADatedResolveByFindingWaitsForARefill` fails without the fix. The first case now gets 503, the first id after the refill, and an `open_count` of 2.
 
 **Cost.** New resolves of that form wait for the refill too, or after a reboot for a majority and one more. Those with `parents`, or with no `at`, do not.
+
+Topic: Counting

@@ -28,3 +28,5 @@ On real processes all 90,000 claims came back in both forms, and with `--grace 2
 - After a longer grace, a full node needs the first grace again to delete at once.
 - A node that is killed between a further policy and its deleting needs the command once more.
 - `data/undo` has one more field. With a file that lacks it, any grace ends the wait, as before.
+
+Topic: Expiry

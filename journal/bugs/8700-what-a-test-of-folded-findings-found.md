@@ -32,3 +32,5 @@ The chain's "second key" had never signed, so the store did not know of it.
 - A witness's retraction costs a watch 0.1 to 0.2 s at 24,000 runs, where it took 2 to 20 ms.
 - That silent step still grows with the backlog. By extrapolation, it passes 45 s at two or three million runs of a crash that has a copy in it.
 - Any step of a large finding raises `version.steps` of a conclusion over it. So a joined watch's event of that conclusion may be marked as outdated, and lack `synced_at`, though nothing has changed.
+
+Topic: Counting

@@ -25,3 +25,5 @@ We did not raise the floor as the room rises. Room also seems to rise while inde
 - Small claims reach the share about twice as soon.
 - Another program that takes only room given since the policy still ends no wait. That is the state of [872](872-a-right-policy-stops-a-tight-lab.md), with the same remedy.
 - `data/undo` has one more field. With a file that lacks it, only the room counts.
+
+Topic: Expiry

@@ -25,3 +25,5 @@ None of these was built.
 The status's reason and the 507 name the remedy: room, or the same `retain` again. The manual says that reads stop too. That is no fix.
 
 [A drop is final](../design/a-drop-is-final.md) has fixed it, by removing the undo.
+
+Topic: Expiry

@@ -58,3 +58,5 @@ The node is right to wait for `found`. The old release now stores a claim first,
 - 2,500 sightings with the kept verdict, under a total of 400, left 430 claims.
 - With one node of 0.5.0 on the larger side, a split lost both witnesses, as it does in a lab of 0.5.0 alone. That node leads the drop, and the changelog says so.
 - A trial's node that is started through a symbolic link does not find its file in `unstarted`, and leaves it there.
+
+Topic: The mesh

@@ -11,3 +11,5 @@ Found by a model that read the fix for [831](831-a-drain-skipped-what-could-be-u
 **Test.** `TestADropThatTakesNothingKeepsNothingForAnUndo`, which failed without the fix. Both forms of the first case then drained.
 
 **Cost.** None.
+
+Topic: Expiry

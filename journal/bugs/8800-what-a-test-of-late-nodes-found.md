@@ -23,3 +23,5 @@ The node offers that, and supplies nothing until the answer, which the test's pe
 
 **8803.** A pass over the missing nodes stood still during each small pull and the pause after it, and never made that time up. It now keeps its pace if the node is established and its trees are still.
 That is no more than a calm lab dials. The same eight seeds agree in 6 to 26 s. A pass still waits if the trees' members keep changing too, so both troubles together may take over 60 s. We did not run that.
+
+Topic: The mesh

@@ -13,3 +13,5 @@ Found by a model that read the fix for [831](831-a-drain-skipped-what-could-be-u
 **Tests.** `TestADrainThatADropOvertakesFails`, which drained without the second look, and `TestANodeThatIsBehindAForcedDropKeepsClaimsForAnUndo`. In the first case the drain was then refused, and all 120 came back, in two runs of two.
 
 **Cost.** Within a policy's grace, a drain waits for its node to follow the lab's cut.
+
+Topic: Expiry

@@ -12,3 +12,5 @@ Not to wait for machines that have never run in the new lab was not built. By re
 **Test.** `TestANameThatKeepsItsPlaceIsAMember` found the name `unannounced` without the fix.
 
 **Cost.** None of its own. Since 830, a restored lab waits for a lost machine that has a new bundle, as it does for one that has none, until that runs or is retired. A name that is retired before it runs must be enrolled again.
+
+Topic: Backups and exports

@@ -12,3 +12,5 @@ To cite only an item that will be accepted was not built. The store decides that
 **Test.** `TestARetriedBatchMakesOneResolve` got two ids without this.
 
 **Cost.** 823 was open again, until such a resolve was sealed after the rest is stored.
+
+Topic: Counting

@@ -9,3 +9,5 @@ Found by a model that tested the fix for [815](815-json-lines-again-undoes-a-ret
 **Test.** `TestLinesListTheirFindingOnceARound` counted 50 lists for a round without the fix, and counts 2.
 
 **Cost.** After a retraction in the file, the agent's claims in the findings of withdrawn lines stay in memory for the round.
+
+Topic: Importing

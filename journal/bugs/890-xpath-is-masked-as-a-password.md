@@ -10,3 +10,5 @@
 
 **Cost.** `//TODO:bob@example.com` and `//TODO@bob` have a URL's very form, and are masked. So is a pattern that starts as a real URL does, or whose `?` may start a query, from its first `?`.
 With no scheme, a password with an unescaped slash is published, as is a random value under a harmless name in the query. Both were before 809, which stays open.
+
+Topic: The API, clients and the page

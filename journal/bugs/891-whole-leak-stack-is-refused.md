@@ -11,3 +11,5 @@
 **Test.** `TestALeakWhoseStackEndsInALibraryIsRefused` fails without the fix. Of 24 real logs, all 12 with the slow unwinder are imported, under one name for each leak.
 
 **Cost.** None. With the default unwinder these leaks are still refused, and the advice now helps.
+
+Topic: Importing

@@ -11,3 +11,5 @@
 **Test.** `TestADependencysGoroutineHasOneNameVendoredOrNot` fails without the fix.
 
 **Cost.** Those subjects and runs change. A module with a shorter path may be several groups, and so have more frames in the name, alike in both builds.
+
+Topic: Importing

@@ -16,3 +16,5 @@
 Such a log has the very form of the one above: nothing in it says whose crate the caller is. A build with `-g` says.
 
 **Closed as a limit.** [No log can tell](../design/what-a-log-cannot-say.md), so `--library` says.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAnInlinedCrateNamesTheSiteAndLeavesItsCallerThePrograms` fails without the fix.
 
 **Cost.** Those subjects and runs change. A crate from git has its repository's name there, so by reading, a vendored build names it otherwise if the two differ.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Why 802 stays.** Without it, different bugs that pass through zlib or libxml2 corroborate each other in ordinary builds. This one only counts too low, and only in a build without the `-g` that the manual asks for.
 
 **Closed as a limit.** [No log can tell](../design/what-a-log-cannot-say.md), so `--own` says.
+
+Topic: Importing

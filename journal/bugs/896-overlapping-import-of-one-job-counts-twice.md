@@ -9,3 +9,5 @@
 **Why 808 stays.** Both bugs raise a count by one after a retraction. That one needed three imports of one file, one after another. This one needs two files, and an import that falls inside another.
 
 **Fixed** in [version 6 of a block](../design/version-6.md), by one claim that has both the name and the file. `TestWhatCountsInVersion6` has it as "overlapping imports of one job".
+
+Topic: Importing

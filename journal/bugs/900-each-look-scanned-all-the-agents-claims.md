@@ -7,3 +7,5 @@
 **Fix.** That reader is removed: an import asks nothing while a piped log is open. It has no test of its own. Listing by time alone was not tried.
 
 **Cost.** 842 is open again.
+
+Topic: Importing

@@ -9,3 +9,5 @@
 **Test.** `TestAPipedFaultStaysBeforeARetractionThoughItsNodeWasDown`.
 
 **Cost.** 842 is open again.
+
+Topic: Importing

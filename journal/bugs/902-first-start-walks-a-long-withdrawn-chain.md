@@ -7,3 +7,5 @@
 **Not tried.** It could first ask whether that statement's agent has retracted anything since the start, and walk only then. That was left out, since it could not have been tested enough, and a mistake there would give wrong pages in place of late ones.
 
 **Fixed** by [the node's record of arrivals](../design/arrivals.md). The pager asks its node what stood, and the code described here is gone. The test is `TestFromNowMakesNoCallForEachCopyOrAncestor`.
+
+Topic: Watches and the pager

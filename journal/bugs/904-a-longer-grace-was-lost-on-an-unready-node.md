@@ -13,3 +13,5 @@ Found by a model that read the fix for [870](870-a-longer-grace-deleted-the-undo
 **Test.** `TestALongerGraceLengthensOnlyAWaitThatIsUnderWay`, which now restarts the store and asks for a reclaim, and fails without the addition. Both forms of the first case then ended with 90,000 claims, as did that of 870.
 
 **Cost.** The longer grace counts from the drop, and not from the later policy. No format changed.
+
+Topic: Expiry

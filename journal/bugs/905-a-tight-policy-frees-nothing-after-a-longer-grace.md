@@ -8,3 +8,5 @@ Later policies keep the 24 h, and one with a longer grace than the drop's ends n
 Not tried: to end the wait also for a policy that keeps less than the one before it.
 
 [A drop is final](../design/a-drop-is-final.md) has fixed it, by removing the undo.
+
+Topic: Expiry

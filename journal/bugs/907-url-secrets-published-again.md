@@ -22,3 +22,5 @@ Of 20,000 generated URLs with odd users, hosts and passwords, 2,868 kept their s
 **What was left**. A secret that has one of the four forms, or a password with a space and a slash. With no scheme: a password with a slash or a space, a token in the path or under a harmless name in the query, and a URL that follows a mark such as `|`.
 
 **Closed** with 809, by [publishing only what is listed](../design/publishing-only-what-is-listed.md).
+
+Topic: The API, clients and the page

@@ -11,3 +11,5 @@ Found by a model that read the fix for [904](904-a-longer-grace-was-lost-on-an-u
 **Test.** `TestALongerGraceLengthensOnlyAWaitThatIsUnderWay` now has the two differ, and fails without the fix. Both first cases then held, as did those of 870, 904 and 906.
 
 **Cost.** One more field. A wait from a file that lacks it is not lengthened.
+
+Topic: Expiry

@@ -13,3 +13,5 @@ Found by a model that read the fix for [907](907-url-secrets-published-again.md)
 **Cost.** Such a URL loses its host. The first try worked.
 
 **What is left.** Of 15,000 random strings, that model found 82 that were masked less well than before 809, and none among 9,000 well-formed URLs. Nearly all that it looked at had one escaped URL inside another. They have no case, and were not run again after this fix.
+
+Topic: The API, clients and the page

@@ -6,3 +6,5 @@ By reading, the wiped node is in the holder's trees and so is not away, while it
 Not tried: to discard a copy only once its node has said that it has nothing to reclaim, which changes the protocol.
 
 [Expiry leaves the pool alone](../design/expiry-leaves-the-pool-alone.md) has fixed it.
+
+Topic: The mesh

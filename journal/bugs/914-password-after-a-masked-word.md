@@ -8,3 +8,5 @@ We first suspected the fix for 909, which masks the rest of a word. Three messag
 **Cause.** Each rule read what the last had left, and so missed a sign that this had hidden.
 
 **Fix.** [Every rule reads the message as it came](../design/publishing-only-what-is-listed.md). `TestASecretAfterAMaskedWordIsMasked` has both messages.
+
+Topic: The API, clients and the page

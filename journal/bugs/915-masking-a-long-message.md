@@ -5,3 +5,5 @@ Found by a model. Its report and case were lost, and only the title is known. We
 **Cause,** by reading. The fix for 909 copied the rest of the message at each match. Older code searched all of it for each argument.
 
 **Fix.** [Masking is linear](../design/publishing-only-what-is-listed.md), and those take 0.1 s or less. `BenchmarkLongMessage` compares two sizes.
+
+Topic: The API, clients and the page

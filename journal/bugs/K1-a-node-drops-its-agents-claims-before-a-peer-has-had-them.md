@@ -7,3 +7,5 @@ Found by a model that checked the manual against the code. The manual had been w
 **Fix.** As for 3520. The manual makes the promise again.
 
 **Test.** `TestANodeThatFollowsACutOffersItsOwnClaimsFirst` and `TestAClaimWithOneCopyIsKnownAfterARestartUntilAPeerHasIt`.
+
+Topic: Expiry

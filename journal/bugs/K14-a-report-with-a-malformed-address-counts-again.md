@@ -11,3 +11,5 @@ Of 200 generated addresses the two releases differ on 86, and for all 200 the cl
 
 **Cost.** Some 80 lines of patterns are back, as a stored format. Such a report's results are worked out twice. Below level 3 a claim has one name, so the copy still counts there.
 A result whose own subject holds the address has had another subject since 0.3.0, and its copy is the first in that finding.
+
+Topic: Importing

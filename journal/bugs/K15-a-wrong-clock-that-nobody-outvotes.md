@@ -6,3 +6,5 @@ Such a claim no longer [expires early](../design/aging-by-the-dating-clock.md), 
 
 **Still open.** A `void` of the true span misses it. Two histories leave the same disk: a lone node ran at noon with a right clock, or it ran at one o'clock, an hour slow.
 A void of one o'clock must take the second claim and leave the first. The node's run before does not settle it, since that one's clock may have been the wrong one. Its case is in `test/open`.
+
+Topic: Clocks

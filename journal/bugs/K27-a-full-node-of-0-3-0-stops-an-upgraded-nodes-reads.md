@@ -6,3 +6,5 @@ It is a known limit, from [the project's own journal](../design/a-drop-is-final.
 Room, a looser policy, `retain --now` or the end of the grace ends it.
 
 What was left of it needed a release or a lab below feature level 4, and ended with [the floor](../design/the-floor.md).
+
+Topic: Expiry

@@ -31,3 +31,5 @@ Sending no blocks to the deputy either, when it was asked again, made it seem to
 **Cost.** A root sends its own claims once more, and the flush moves from the other root to the deputy. It is still one round trip and one flush, but two for a claim that cites one which no wave has carried yet.
 
 **What is left.** A root still asks the other if its deputy is 24 ms slower, is late, refuses or lacks a parent, and about a claim that is pending. A 201 promises two disks, as before.
+
+Topic: The mesh

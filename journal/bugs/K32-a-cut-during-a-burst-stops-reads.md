@@ -11,3 +11,5 @@ So the likely cause is the processor time that all nodes spend on a cut at once.
 **Still open, and nothing was built.** Left to try: have a marking rest while claims wait, and pace `Tend` too.
 
 Its case is `test/open/long/K32-a-cut-during-a-burst-stops-reads.py`.
+
+Topic: Expiry

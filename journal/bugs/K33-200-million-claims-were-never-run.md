@@ -6,3 +6,5 @@ Found by a model that read the journal and the manual at de97a1f. [The largest s
 It needs about 75 GB, and its fill of 160 million used up its allowance of time on twelve cores. We had at most 60 GB free and four shared cores, and did not run it.
 
 A small store in less memory was considered, and not run. The shortfall came with an index of 20 GB and about 500 MiB left to cache it. A node's own memory does not shrink in proportion, so a small copy would test another limit.
+
+Topic: The store

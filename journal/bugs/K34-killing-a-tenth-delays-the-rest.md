@@ -13,3 +13,5 @@ The ten catch up on the same cores as the rest, which machines of their own woul
 
 **What did not show it.** With an absence of 15 s, at fdd3cf9e, the p99 was 0.1 and 0.3 s. With 30 s it was 2.5 s after the return, but a run with no kill missed the target of 0.6 s too.
 So the case's limit is 5 s, which is above that noise.
+
+Topic: The mesh

@@ -11,3 +11,5 @@ Each is a refusal, and none a wrong answer.
 **Still open, and nothing was built.** To trust the rebooted disk would bring 302 back: [a reboot and a rollback look the same](../design/old-views-that-look-the-same.md).
 
 Its case, `test/open/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.py`, shows the first way: at cd7f4c3e the node answered no read in 20 s. The other two were read, and not run.
+
+Topic: The mesh

@@ -13,3 +13,5 @@ Its case, `test/open/long/K36-replacing-a-crowded-fleet-refuses-reads.py`, has 6
 Each refusal said that the node was up to date with 1 or 2 of 6 nodes. All the processes share those cores, so this does not say whether nodes with machines of their own would refuse.
 
 An earlier try ran `TestAFleetIsReplacedThreeTimesAndThenDiesAtOnce` with 100 slots on two cores. It ended before its reads were checked, since a new machine was not ready within a minute.
+
+Topic: The mesh

@@ -9,3 +9,5 @@ It was a known limit, from the changelog. Under a total, any drop between two pa
 **Test.** `TestAListByCountGoesOnAfterATotalsDropUnlessThatHasThinnedAFinding` and `TestAnExportToAFileBeginsAgainAfterADrop`.
 
 **What is left (K38b).** A joined list, one that meets such a finding, and an export to a pipe still fail. Each needs the store as it was, and to keep that would let any reader hold up expiry.
+
+Topic: Backups and exports

@@ -7,3 +7,5 @@ Found by a model that checked the manual against the code. The manual had been w
 **Fix.** As for 3528. The manual makes the promise again, with those two bounds.
 
 **Test.** `TestARestoreOnAnyNodeHoldsACutBack` and `TestASilentRestoreRunsUntilItsOwnAgentOrTheAuthorityEndsIt`.
+
+Topic: Backups and exports

@@ -8,3 +8,5 @@ A page may end early, with a cursor, but only 2 s after its own turn began. So p
 **The fix.** A page that begins within 3 s of its deadline takes a tenth of what is left. Under such a queue pages are shorter, and a list takes more calls.
 
 `TestSlowPagesThatQueueEndBeforeTheirDeadline` queues sixteen. Before, the third was past its deadline. A node that stops for 3 s in mid-page still answers 503.
+
+Topic: The API, clients and the page

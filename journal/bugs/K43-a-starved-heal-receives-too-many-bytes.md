@@ -5,3 +5,5 @@
 It still does. At fdd3cf9e, with its 16 nodes on one core, a node received 1.57 times. No fix has been tried.
 
 Its case is `test/open/long/K43-a-starved-heal-receives-too-many-bytes.py`.
+
+Topic: Tests

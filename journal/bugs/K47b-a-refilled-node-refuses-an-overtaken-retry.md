@@ -16,3 +16,5 @@ The test is `TestARefusedRetryIsTheLostClaimOnceItsTimeIsSentAsAt`.
 
 **The checkers** knew no 410 but a horizon's. They now hold this one to the manual's rule: it names `default_at`, the node has been refilled or rebooted since that time, and the agent has sent a later claim of the opposite kind.
 `TestA410WithNoHorizonNeedsARefillAndALaterClaim` leaves out each condition in turn. Neither allows it if the node must hold an earlier attempt. `test/outsider` has no such test, and takes a later claim that was only ever refused too.
+
+Topic: Counting

@@ -7,3 +7,5 @@ Found by a model that read the code. It was shown as [3522](3522-a-mistake-that-
 **Fix.** As for 3522. A majority that has not heard of the looser policy still drops, but the operator is told so.
 
 **Test.** `TestOnlyAMajorityLeadsADrop`.
+
+Topic: Expiry

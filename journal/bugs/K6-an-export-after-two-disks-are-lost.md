@@ -41,3 +41,5 @@ The tests are `TestALostClaimIsNoticedThoughALaterOneSurvives` and `TestTheListO
 Take two histories. In one, two machines that are cut off give a 201, and then both lose their whole folders. In the other they give none, and lose them too. Every byte that is left is the same, so an export that failed in the first would fail after any two machines were installed again.
 
 A loss is also missed if the last 4,096 claims of its node all survive.
+
+Topic: Backups and exports

@@ -43,3 +43,5 @@ The first does not fix it. The second lets a few scattered claims hold up nearly
 ## Ended (K7b)
 
 [A drop now waits for a run from after its seal](../design/a-drop-waits-for-a-run.md). Test: `TestABackdatedClaimStaysForTheNextBackup`, in which every disk is replaced.
+
+Topic: Backups and exports

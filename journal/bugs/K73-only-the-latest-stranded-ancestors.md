@@ -9,3 +9,5 @@ The model that [designed the manifest](../design/one-manifest.md) noted it. If a
 That entry also notes that a full file system which copies on write may refuse the manifest. Nothing here was changed for that: a stranded record leaves the pool only after the save has succeeded.
 
 **Test.** `TestAnAncestorThatTheListHadNoRoomForBringsBackItsDescendants`, which failed before the fix.
+
+Topic: The mesh

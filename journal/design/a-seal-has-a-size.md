@@ -26,3 +26,5 @@ The guide copied the folder and deleted the old one afterwards, so the old machi
 `move_node` renames the key before the copy starts, and the new machine gets it last. At no step can two folders start. A folder that is copied by hand still can, and the manual says so.
 
 Both `move_node` and `install_node` unpack inside the node's folder, since that may be a mounted disk, which no rename can replace.
+
+Topic: The store

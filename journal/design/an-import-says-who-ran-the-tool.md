@@ -54,3 +54,5 @@ Those ran in turn against three nodes, on a machine with a load of 90 to 150. Wi
 | 5560b | A file dated after the node's start is new. | The import always waits for a refill. `--new` skips that. |
 | 3526, 5991 | A file with no held claim is new. | Under a total, one from before the far horizon is refused without `--new`. Keeping all that stops an import would make a total no bound. |
 | 7203 | A hash that the store lacks is no id, and evidence that it lacks is nobody's. | On a filling node, an observation with only hashes gets 503, and MCP's `observe` is refused. A node that is only behind answers as before, as one on a side of a split must. |
+
+Topic: Importers, agents and the page

@@ -62,3 +62,5 @@ On starved cores `TestExpiryWithinTheGrace` reported a finding that "ends with c
 | 47.9 | Another agent reports `job-2` there, and then concludes from that in a second finding. |
 
 The checker already excused the first finding. But to judge the second it put back the expired claims of every finding, and so took the root for a copy. It now leaves out those of a finding that may have gone whole. `TestAConclusionMayRestOnAFindingThatStartedAgain` has that history, and one in which the root's finding was only thinned, which it must still report.
+
+Topic: Expiry

@@ -19,3 +19,5 @@ On a 410 it stops and says what to do. Listing again unasked could repeat millio
 It printed 215,921 lines, with as many distinct ids as the node held: 159,714. Its last run peaked at 33 MiB. Its top rate on the feed was not measured.
 
 `TestFollowPrintsEveryClaimAndResumes` covers a restart, output that cannot be written, a second follower, another node and a foreign state file.
+
+Topic: Importers, agents and the page

@@ -22,3 +22,5 @@ It moved from the reason, which knows only who is not yet level, to the warning 
 
 A first version of the test stalled the log after three appends, and saw 0% for ever: a pull counts claims only as their batch leaves the pipeline.
 It now lets one append through at a time until there is progress to show.
+
+Topic: Repair and readiness

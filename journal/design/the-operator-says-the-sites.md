@@ -33,3 +33,5 @@ No bundle begins a lab now, whatever the clock says. The first form had every la
 | **A file for each founder in the lab's folder, which its first start removes** | Chosen. No bundle has it, and it serves once. |
 
 A copy of the whole lab's folder from before its first start still begins again, as a second `cluster init` would.
+
+Topic: Running a lab

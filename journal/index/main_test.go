@@ -6,11 +6,13 @@ import (
 )
 
 func TestTheIndexListsEveryEntry(t *testing.T) {
-	want, err := render(os.DirFS(".."))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got, _ := os.ReadFile("../README.md"); string(got) != want {
-		t.Error("journal/README.md is out of date: run `go run ./journal/index`")
+	for page := range pages {
+		want, err := render(os.DirFS(".."), page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := os.ReadFile("../" + page); string(got) != want {
+			t.Errorf("journal/%s is out of date: run `go run ./journal/index`", page)
+		}
 	}
 }
