@@ -170,7 +170,9 @@ func (r *replay) cut() (err error) {
 	pprof.Do(context.Background(), pprof.Labels("cut", map[bool]string{true: "first", false: "later"}[isFirst]), func(ctx context.Context) {
 		c, err = measure(
 			func() error { return do(ctx, retention.Mark) },
-			func() error { return errors.Join(do(ctx, retention.Drop), do(ctx, retention.Settle), r.store.Reclaim(ctx)) },
+			func() error {
+				return errors.Join(do(ctx, retention.Drop), do(ctx, retention.Settle), r.store.Reclaim(ctx))
+			},
 		)
 	})
 	if !isFirst {

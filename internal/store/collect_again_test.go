@@ -19,7 +19,6 @@ func TestACollectorThatRemembersDropsWhatANewOneDoes(t *testing.T) {
 		}
 		s, twin, kept := w.open(disktest.New()), w.open(disktest.New()), new(any)
 		sweep := sweepTo(0, 2)
-		sweep.Policy.Witnesses = 1
 		var gone []*made
 		for round := range 16 {
 			if seed%4 >= 2 && round%4 == 3 {
@@ -118,4 +117,16 @@ func TestARememberedCountFallsWithARoot(t *testing.T) {
 		cut()
 		w.holds(s, "once a root is "+name, false, standing)
 	}
+}
+
+func TestARememberedCountFallsWhenTheFarHorizonTakesAWitness(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, first, second := w.open(disktest.New()), w.observe(0, "a"), w.observe(1, "a")
+	sweep := sweepTo(w.now(), 2)
+	sweep.Far, sweep.Collector = sweep.Horizon, new(any)
+	ingest(t, s, first, second, w.derive(2, "b", second))
+	w.equal("the cut that takes a witness", collect(t, s, sweep), outcome{Dropped: 1, Kept: 1})
+	ingest(t, s, w.relay(2, second))
+	sweep.Horizon = w.now()
+	w.equal("the next", collect(t, s, sweep), outcome{Dropped: 3})
 }
