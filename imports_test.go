@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/hugepages", "internal/pattern", "internal/pause", "internal/release", "internal/terminal"},
 	{"internal/pack"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},
-	{"internal/counting", "internal/sigtables", "internal/manifest"},
+	{"internal/counting", "internal/sigtables", "internal/manifest", "internal/similar"},
 	{"internal/store", "internal/migrate"},
 	{"internal/query"},
 	{"internal/retention", "internal/proof"},

@@ -35,7 +35,18 @@ func newExplainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.answer(e, e.View, func() { s.printExplanation(e) })
+		suggestions, _ := s.suggestions(e.Finding.ID, "")
+		whole := struct {
+			client.Explanation
+			Suggestions []match `json:"suggestions,omitempty"`
+		}{e, suggestions}
+		return s.answer(whole, e.View, func() {
+			s.printExplanation(e)
+			if len(suggestions) > 0 {
+				s.print("\nMay be the same bug; if so, join them with `echomem same`:")
+				s.printMatches(suggestions)
+			}
+		})
 	})
 }
 

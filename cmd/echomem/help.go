@@ -12,7 +12,7 @@ var helpGroups = []struct {
 	commands []string
 }{
 	{"Publish:", []string{"observe", "relay", "derive", "retract", "resolve", "same", "import", "mcp"}},
-	{"Read:", []string{"findings", "explain", "fetch", "show", "claims", "next", "compare", "watch", "status"}},
+	{"Read:", []string{"findings", "similar", "explain", "fetch", "show", "claims", "next", "compare", "watch", "status"}},
 	{"Run a lab:", []string{"demo", "cluster", "serve", "found", "enrol", "drain", "retire", "roster", "zones", "upgrade", "agents"}},
 	{"Decide what counts and what is kept:", []string{"revoke", "void", "withhold", "retain"}},
 	{"Check and repair:", []string{"verify", "diff", "pending", "backup", "export", "covers", "restore", "salvage", "load"}},

@@ -58,6 +58,8 @@ var access = map[string]callers{
 	"GET /v1/findings/{id}/attestation": readers,
 	"GET /v1/records":                   readers,
 	"GET /v1/roster":                    readers,
+	"GET /v1/similar":                   readers,
+	"POST /v1/similar":                  readers,
 	"GET /v1/status":                    readers,
 	"GET /v1/watch":                     readers,
 

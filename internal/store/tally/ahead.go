@@ -6,6 +6,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/similar"
 )
 
 // Ahead does the reading for some entries that need not wait for the writer. Its memory is used again.
@@ -18,6 +19,7 @@ type Ahead struct {
 	parents  []Row
 	steps    []Step
 	filings  []byte
+	terms    []similar.Term
 	sets     lineage.Shelf
 	buffer   []byte
 }
@@ -33,7 +35,8 @@ type reading struct {
 	hasHead bool
 	head    index.Hint
 	last    *Step
-	filing  filing // if it may start a finding
+	filing  filing         // if it may start a finding
+	terms   []similar.Term // likewise
 	sets    *lineage.Shelf
 }
 
@@ -90,6 +93,7 @@ func (a *Ahead) start(ix *Index, entries []*Entry) {
 	}
 	a.readings, a.parents = slices.Grow(a.readings[:0], len(entries))[:len(entries)], slices.Grow(a.parents[:0], parents)[:parents]
 	a.steps, a.filings = slices.Grow(a.steps[:0], len(entries)), a.filings[:0]
+	a.terms = a.terms[:0]
 	a.sets.Clear()
 	clear(a.readings)
 	rows := a.parents
@@ -125,7 +129,9 @@ func (a *Ahead) place(ix *Index, e *Entry) error {
 	} else {
 		start := len(a.filings)
 		a.filings = appendFiling(a.filings, &e.Claim)
-		r.filing = a.filings[start:]
+		r.filing, start = a.filings[start:], len(a.terms)
+		a.terms = appendTerms(a.terms, &e.Claim)
+		r.terms = a.terms[start:]
 	}
 	return nil
 }

@@ -214,8 +214,10 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 	w.findings.PutHinted(e.finding[:], w.scratch, &e.read.finding)
 	if e.read.filing == nil {
 		w.filing = appendFiling(w.filing[:0], &e.Claim)
-		e.read.filing = w.filing
+		w.terms = appendTerms(w.terms[:0], &e.Claim)
+		e.read.filing, e.read.terms = w.filing, w.terms
 	}
+	w.batch.Add(w.similar, r.Seq, e.read.terms)
 	r.link = uint64(e.read.filing.topic())
 	w.postSortKey(SortKey{s.Clock, e.finding.start(), r.Seq})
 	w.findingCount++

@@ -9,6 +9,7 @@ import (
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/similar"
 	"tallowreach.example/echomem/internal/store/seqset"
 )
 
@@ -76,6 +77,8 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 		return index.Unless(func(key, _ []byte) bool { return ix.deadLinkEntry(key, dead) })
 	case "catalogue":
 		return catalogueSifter(ix.codec, dead)
+	case similar.Table.Name:
+		return similar.Sifter(dead)
 	case "filters":
 		return index.Unless(ix.mostlyDropped)
 	case "postings":

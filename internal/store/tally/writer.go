@@ -9,6 +9,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/index"
 	"tallowreach.example/echomem/internal/lineage"
+	"tallowreach.example/echomem/internal/similar"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
 
@@ -55,6 +56,7 @@ type Writer struct {
 	summaries []lineage.Summary
 	blank     reading // for an entry that no Ahead has looked at
 	filing    filing
+	terms     []similar.Term
 }
 
 // Open returns the Writer of an index whose last commit had this Meta, or none. largeAfter must be the same at each opening.
@@ -103,8 +105,9 @@ func Open(db Parts, meta []byte, records Records, l *ledger.Writer, largeAfter u
 }
 
 // Meta returns what must be committed with the index: the salt, the number of findings, the timeBase, raisedBelow, for each
-// enrolment its usage and whether it has retracted, and the catalogue's last shelf and block.
+// enrolment its usage and whether it has retracted, and the catalogue's last shelf and block. It also closes the batch of similar's postings.
 func (w *Writer) Meta() []byte {
+	w.batch.Close(w.similar)
 	b := appendNumbers(appendNumbers(nil, w.salt[:]...), w.findingCount, uint64(w.base), uint64(len(w.shelf)), w.raisedBelow)
 	for i, u := range w.Meter.totals { // only the writer changes them
 		b = appendNumbers(b, u.Claims<<1|bit(w.signers.retracted.Has(uint32(i))), u.Bytes)

@@ -1,0 +1,161 @@
+package similar
+
+import (
+	"slices"
+	"strings"
+)
+
+const mostStacks, mostFrames = 3, 8
+
+// A crash is the stacks in a text. It is read for each new finding, so it allocates nothing and uses no regular expression.
+type crash struct {
+	stacks [mostStacks]stack
+	count  int
+}
+
+// A stack is the program's own frames, innermost first, and each only once.
+type stack struct {
+	role   role
+	frames [mostFrames]frame
+	depth  int
+}
+
+// A frame has the last part of a function's name and of its file's, on which compilers and checkouts agree.
+type frame struct{ function, file string }
+
+func (f frame) term(project string, r role) Term {
+	return termOf(f.function, hashOf(project)+hashOf(f.file), r)
+}
+
+// parse reads stacks as the importer or a sanitizer writes them, each down to some depth.
+// A frame with no source is the runtime's, unless the program has no debugging information at all.
+func (c *crash) parse(body string, depth int) {
+	if strings.IndexByte(body, '#') >= 0 && !c.read(body, depth, true) {
+		c.read(body, depth, false)
+	}
+}
+
+func (c *crash) read(body string, depth int, needsFile bool) (found bool) {
+	var open *stack
+	title, inStack := "", false
+	for line := range strings.Lines(body) {
+		line = strings.TrimSpace(line)
+		text, isFrame := cutFrameNumber(line)
+		if !isFrame {
+			title, inStack = line, false
+			continue
+		}
+		if !inStack {
+			r, matters := roleOf(title)
+			if inStack, open = true, nil; matters && c.count < mostStacks {
+				open = &c.stacks[c.count]
+				open.role = r
+			}
+		}
+		if open == nil || open.depth == depth {
+			continue
+		}
+		f, own := parseFrame(text)
+		if !own || needsFile && f.file == "" || slices.Contains(open.frames[:open.depth], f) {
+			continue
+		}
+		open.frames[open.depth] = f
+		if open.depth++; open.depth == 1 {
+			c.count++
+		}
+	}
+	return c.count > 0
+}
+
+// roleOf goes by the line before a stack. Where a thread was started does not matter.
+func roleOf(title string) (r role, matters bool) {
+	has := func(part string) bool { return strings.Contains(title, part) }
+	switch {
+	case has("freed by "):
+		return freed, true
+	case has("located "), has("Location is heap"), has("Uninitialized value was"):
+		return allocated, true
+	}
+	return crashed, !has(" created ")
+}
+
+// cutFrameNumber returns what follows "#3 ", "#3 in " or "#3 0x4f1c in ", unless that is prose such as "#1 in our list".
+func cutFrameNumber(line string) (text string, isFrame bool) {
+	if len(line) < 2 || line[0] != '#' || !isDigit(line[1]) {
+		return "", false
+	}
+	_, text, _ = strings.Cut(line, " ")
+	if strings.HasPrefix(text, "0x") {
+		_, text, _ = strings.Cut(text, " ")
+	}
+	last := text[strings.LastIndexByte(text, ' ')+1:]
+	return strings.TrimPrefix(text, "in "), strings.ContainsAny(strings.TrimRight(last, ".:)"), ".:/+<") || strings.Contains(text, " (BuildId: ")
+}
+
+// Frames of sanitizers, fuzzers and languages' libraries are on the stacks of all bugs alike. Any that these lists miss
+// loses its weight as soon as a few findings have it.
+var (
+	runtimeNames   = []string{"__", "_IO_", "std::", "core::", "alloc::", "fuzzer::", "runtime.", "testing.", "operator new", "operator delete", "abort ", "raise ", "panic "}
+	runtimeFolders = []string{"libsanitizer/", "compiler-rt/", "sysdeps/", "include/c++/", "/usr/include/x86", "/rustc/", "/go/src/"}
+)
+
+// parseFrame reads "FUNCTION SOURCE (MODULE+OFFSET)", which may lack either of the last two.
+func parseFrame(text string) (f frame, own bool) {
+	for _, name := range runtimeNames {
+		if strings.HasPrefix(text, name) {
+			return f, false
+		}
+	}
+	text, _, _ = strings.Cut(text, " (BuildId: ")
+	inModule := strings.HasSuffix(text, ")")
+	if inModule {
+		text = text[:max(strings.LastIndex(text, " ("), 0)]
+	}
+	space := strings.LastIndexByte(text, ' ')
+	if source := text[space+1:]; space > 0 && (!inModule || strings.ContainsAny(source, ".:")) {
+		slash := strings.LastIndexAny(source, `/\`)
+		if slash > 0 && slices.ContainsFunc(runtimeFolders, func(folder string) bool { return strings.Contains(source, folder) }) {
+			return f, false
+		}
+		if f.file, _, _ = strings.Cut(source[slash+1:], ":"); !strings.Contains(f.file, ".") || strings.HasSuffix(f.file, ".o") {
+			f.file = "" // a symbolizer's stand-in, such as "??"
+		}
+		text, _, _ = strings.Cut(text[:space], " /")
+	}
+	f.function = lastName(text)
+	return f, f.function != ""
+}
+
+// lastName returns "at" for "int png::Row<T>::at(int) const", "png.(*Row).at.func1" or "at.part.0". An operator goes by its class.
+func lastName(signature string) (name string) {
+	for i, depth := 0, 0; i < len(signature); i++ {
+		switch signature[i] {
+		case '(', '<', '[', '{':
+			depth++
+		case ')', '>', ']', '}':
+			depth = max(depth-1, 0)
+		default:
+			end := wordEnd(signature, i)
+			word := signature[i:end]
+			if word == "operator" && depth == 0 {
+				return name
+			} else if word != "" && depth == 0 && !isSuffix(word) {
+				name = word
+			}
+			i = max(i, end-1)
+		}
+	}
+	return name
+}
+
+// isSuffix reports a word that a compiler puts after a function's name.
+func isSuffix(word string) bool {
+	const rustHashLength = len("h0123456789abcdef")
+	switch strings.TrimRight(word, "0123456789") {
+	case "", "const", "part", "isra", "constprop", "cold", "llvm":
+		return true
+	case "func":
+		return word != "func"
+	}
+	return len(word) == rustHashLength && word[0] == 'h' && strings.Trim(word[1:], "0123456789abcdef") == ""
+}
