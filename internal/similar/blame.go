@@ -15,14 +15,17 @@ type crashQuestion struct {
 	project, fault string // either may be unknown
 }
 
-// journal/ has what each of these gains.
+// journal/design/finding-similar-crashes.md has what these gain.
 const (
 	mostBlame = 0.8 // for a frame that no other crash has
 	// It is halved if so many crashes, and this share of the project's, have the frame.
 	fewCrashes, fewShare = 2, 0.01
 	weakerStacks         = 0.2 // what they add to the score of the best one
-	otherFault           = 0.5
-	onlyMentioned        = 0.5
+	// A frame that is rare among many crashes says more than one that is rare among two, which may be a helper.
+	forExperience, someCrashes = 0.25, 20
+	// A suspect that the two do not share is a rival explanation. Two crashes in one reader, of buffers from different places, may be two bugs.
+	forRival                  = 0.5
+	otherFault, onlyMentioned = 0.5, 0.5
 )
 
 func newCrashQuestion(s *search, asked Statement) *crashQuestion {
@@ -37,6 +40,10 @@ func newCrashQuestion(s *search, asked Statement) *crashQuestion {
 // faultOf gives one name to the faults that one bug can cause, such as a use after free and a double free.
 func faultOf(s Statement) string {
 	fault, _, _ := strings.Cut(strings.TrimPrefix(s.Subject[len(s.project()):], " "), " ")
+	heading, _, _ := strings.Cut(s.Body, "\n")
+	if fault == "SEGV" && !strings.Contains(heading, "address 0x000000000") { // too far from 0 for a null pointer: an overflow that missed the red zone
+		return "buffer-"
+	}
 	for _, family := range []string{"free", "buffer-"} {
 		if strings.Contains(fault, family) {
 			return family
@@ -119,17 +126,24 @@ func (q *crashQuestion) score(other Statement) (score float64, why string) {
 			}
 		}
 	}
-	best := slices.Max(shared[:])
+	best, rival := slices.Max(shared[:]), 0.0
 	var reasons []string
 	for r, both := range shared {
 		if score += weakerStacks * both; both > best/4 {
 			reasons = append(reasons, verbs[r]+culprits[r])
 		}
 	}
-	if score += (1 - weakerStacks) * best; q.fault != "" && faultOf(other) != q.fault {
+	for _, s := range q.stacks[:q.count] {
+		if blame := q.blame(&s, min(s.depth, indexedFrames), other.project()); shared[s.role] < best {
+			rival = max(rival, slices.Max(blame[:])*q.trust(s.role)-shared[s.role])
+		}
+	}
+	crashes := q.having(crashesOf(other.project()))
+	score = (score + (1-weakerStacks)*best) * (1 + forExperience*crashes/(crashes+someCrashes) - forRival*rival)
+	if q.fault != "" && faultOf(other) != q.fault {
 		score, reasons = score*otherFault, append(reasons, "another kind of fault")
 	}
-	return min(score, 1), strings.Join(reasons, "; ")
+	return min(score, 0.99), strings.Join(reasons, "; ")
 }
 
 // overlap returns the blame that two stacks share, and the function that has most of it.

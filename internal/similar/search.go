@@ -30,8 +30,8 @@ type Match struct {
 // Sure is the score from which two crashes are most likely one bug. Prose never reaches it.
 const Sure = 0.7
 
-// MostMatches is how many findings a search reads.
-const MostMatches = 32
+// mostRead is how many findings a search reads.
+const mostRead = 32
 
 // A question says which findings are worth reading, and scores each.
 type question interface {
@@ -56,7 +56,7 @@ func (x *Index) Search(asked Statement, named ...uint64) (matches []Match, err e
 		votes[finding] = math.Inf(1)
 	}
 	best := slices.SortedFunc(maps.Keys(votes), func(a, b uint64) int { return cmp.Or(cmp.Compare(votes[b], votes[a]), cmp.Compare(b, a)) })
-	for _, finding := range best[:min(len(best), MostMatches)] {
+	for _, finding := range best[:min(len(best), mostRead)] {
 		other, err := x.Read(finding)
 		if err = cmp.Or(err, s.err); err != nil {
 			return nil, err
