@@ -27,6 +27,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Following every claim](design/following-every-claim.md)
+- [How far a refill has got](design/how-far-a-refill-has-got.md)
 - [The operator says what the sites are, and when a lab begins](design/the-operator-says-the-sites.md)
 
 ### Claims and records
@@ -105,6 +106,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [What makes two crashes one finding](design/sanitizer-logs.md) (superseded)
 - [What makes two SARIF results one finding](design/sarif-identity.md)
 - [Sharing out verifications](design/sharing-out-verifications.md)
+- [The gravest work first](design/the-gravest-work-first.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md) (superseded)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
 
