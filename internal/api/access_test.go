@@ -47,7 +47,7 @@ func TestEveryRouteWithEveryKindOfToken(t *testing.T) {
 			return slices.Collect(maps.Keys(tokens))
 		case route == "POST /v1/drain" || route == "DELETE /v1/pending", strings.HasSuffix(route, "/v1/restore/hold"), route == "POST /v1/restore/bookmarks":
 			return []string{"operator", "read-only operator"}
-		case strings.HasPrefix(route, "GET") && route != "GET /v1/next", slices.Contains([]string{"POST /v1/records", "POST /v1/founding", "POST /v1/backup/frames", "POST /v1/backup/bookmarks", "POST /v1/backup/runs"}, route):
+		case strings.HasPrefix(route, "GET") && route != "GET /v1/next", slices.Contains([]string{"POST /v1/similar", "POST /v1/records", "POST /v1/founding", "POST /v1/backup/frames", "POST /v1/backup/bookmarks", "POST /v1/backup/runs"}, route):
 			return []string{"agent", "agent that guesses", "read-only", "read-only operator"}
 		}
 		return []string{"agent", "agent that guesses"}

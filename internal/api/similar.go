@@ -15,7 +15,8 @@ type similarParams struct {
 }
 
 type similarToParams struct {
-	ID    string `query:"id" required:"true" doc:"A finding's or a claim's. Its own subject and the findings that are joined with it are left out."`
+	ID    string `query:"id" doc:"A finding's or a claim's. Its own subject and the findings that are joined with it are left out."`
+	Text  string `query:"text" maxLength:"1024" doc:"Some words, in place of id."`
 	Limit int    `query:"limit" minimum:"1" maximum:"25" default:"5" doc:"The most matches."`
 }
 
@@ -23,7 +24,7 @@ type similarToParams struct {
 const maxQuestionBytes = 512 << 10
 
 func (s *server) routeSimilar() {
-	read(s, "similar-to", "/v1/similar", "List the findings that are like a finding or a claim", inTurn(s, s.similarTo))
+	read(s, "similar-to", "/v1/similar", "List the findings that are like a finding, a claim or some words", inTurn(s, s.similarTo))
 	answer(s, route{
 		id: "similar", method: http.MethodPost, path: "/v1/similar", current: true,
 		summary: "List the findings that are like a crash or a text; publish nothing", takes: jsonOf[client.Example](s),
@@ -32,8 +33,7 @@ func (s *server) routeSimilar() {
 
 func (s *server) similar(c *call, params *similarParams) (client.Matches, error) {
 	search := inTurn(s, func(c *call, asked *similar.Statement) (client.Matches, error) {
-		found, err := s.Queries.SimilarTo(c, *asked, params.Limit)
-		return client.Matches{Matches: mapped(found, matchOf), View: c.view()}, err
+		return s.similarToText(c, asked, params.Limit)
 	})
 	return withJSON(s, c, maxQuestionBytes, func(c *call, q client.Example) (client.Matches, error) {
 		switch {
@@ -48,7 +48,17 @@ func (s *server) similar(c *call, params *similarParams) (client.Matches, error)
 	})
 }
 
+func (s *server) similarToText(c *call, asked *similar.Statement, limit int) (client.Matches, error) {
+	found, err := s.Queries.SimilarTo(c, *asked, limit)
+	return client.Matches{Matches: mapped(found, matchOf), View: c.view()}, err
+}
+
 func (s *server) similarTo(c *call, params *similarToParams) (client.Matches, error) {
+	if (params.ID == "") == (params.Text == "") {
+		return client.Matches{}, invalid("id", "is needed, or else text")
+	} else if params.ID == "" {
+		return s.similarToText(c, &similar.Statement{Body: params.Text}, params.Limit)
+	}
 	id, said, err := s.findingAndText(params.ID)
 	if err != nil {
 		return client.Matches{}, err

@@ -59,6 +59,11 @@ interface Link extends Finding {
   by: { origin: string; id: string; curator?: boolean }[];
 }
 
+interface Match extends Finding {
+  score: number;
+  why: string;
+}
+
 interface FindingPage {
   findings: Finding[];
   next?: string;

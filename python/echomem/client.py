@@ -21,6 +21,7 @@ from .models import (
     Explanation,
     FeedEvent,
     Finding,
+    Matches,
     Member,
     NodeStatus,
     Request,
@@ -384,6 +385,15 @@ class Client:
         )
         return parse(Work, work | {"findings": [work | finding for finding in work["findings"]]})
 
+    def similar(self, text: str, *, project: str | None = None, limit: int | None = None) -> Matches:
+        """Find what is like some words or a sanitizer's report, of up to 64 KiB. It publishes nothing."""
+        example = {"body": text, "subject": project or ""}
+        return _matches(self._transport.call("/v1/similar", {**self._reading, "limit": limit}, example))
+
+    def similar_to(self, any_id: str, *, limit: int | None = None) -> Matches:
+        """Find what is like a finding or a claim, apart from its own subject and what is joined with it."""
+        return _matches(self._read("/v1/similar", id=any_id, limit=limit))
+
     def feed(self, last_event_id: str | None = None) -> Stream[FeedEvent]:
         """Stream each claim that the node accepts from now on, or after an earlier event."""
         return Stream(self._transport, FeedEvent, "/v1/feed", self._reading, last_event_id)
@@ -446,6 +456,10 @@ class Client:
 
     def _pages(self, model: type[T], name: str, query: Query) -> Pages[T]:
         return Pages(model, name, lambda n, after: self._read(f"/v1/{name}", **query, limit=n, after=after))
+
+
+def _matches(reply: dict[str, Any]) -> Matches:
+    return parse(Matches, reply | {"matches": [reply | match for match in reply["matches"]]})
 
 
 def _setting(name: str) -> str:

@@ -370,6 +370,21 @@ class Roots(View):
 
 
 @dataclass(frozen=True, slots=True)
+class Match(Finding):
+    """A finding that is like the question. From a `score` of 0.7, two crashes are most likely one bug."""
+
+    score: float = 0
+    why: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Matches(View):
+    """The findings that are most like a question, best first."""
+
+    matches: tuple[Match, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class Work(View):
     """Findings to verify. While `waiting` is above 0, more may come: ask again soon."""
 

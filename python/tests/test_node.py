@@ -35,6 +35,16 @@ class RealNode(unittest.TestCase):
         self.assertEqual((shown.same_as, shown.holds, shown.by[0].body), (other, False, "one stack"))
         self.assertEqual(shown.roster, self.ann.status().roster)
 
+    def test_similar_finds_a_crash_by_its_log_its_words_or_its_twin(self) -> None:
+        project = uuid.uuid4().hex
+        log = "    #0 0x1 in {} a.c:1\nfreed by thread T0 here:\n    #0 0x2 in drop_{} b.c:2\n"
+        first = self.ann.observe(f"{project} double-free one", "reported", body=log.format("one", project))
+        [match] = self.bob.similar(log.format("two", project), project=project).matches
+        self.assertEqual((match.id, match.count, match.why), (first.finding, 1, f"both were freed in drop_{project}"))
+        self.assertEqual([m.id for m in self.bob.similar(f"drop_{project}", limit=1).matches], [first.finding])
+        second = self.bob.observe(f"{project} double-free two", "reported", body=log.format("two", project))
+        self.assertEqual([m.id for m in self.bob.similar_to(second.id).matches], [first.finding])
+
     def test_an_echo_counts_once_and_a_second_observer_twice(self):
         body, evidence = "a\r\n\0\U0001f600", (Evidence("u"), Evidence(sha256="0" * 64))
         first = self.ann.observe(self.subject, "Bad", body=body, evidence=evidence, confidence=0)

@@ -44,7 +44,7 @@ func Questions(file io.Reader, options Options) (questions []client.Example, war
 	case len(head) > claim.MaxBody:
 		return nil, nil, fmt.Errorf("it has no crash that can be imported, and is too long for a text: the limit is %d KiB", claim.MaxBody>>10)
 	}
-	return []client.Example{{Subject: options.Project, Body: strings.ToValidUTF8(string(head), "?")}}, warnings, nil
+	return []client.Example{{Body: strings.ToValidUTF8(string(head), "?")}}, warnings, nil
 }
 
 func (o *Options) forLog() crashlog.Options {

@@ -57,6 +57,7 @@ func New(node *client.Client, version, folder string) *sdk.Server {
 	writes := &sdk.ToolAnnotations{DestructiveHint: &no, IdempotentHint: true, OpenWorldHint: &no}
 	withdraws := &sdk.ToolAnnotations{DestructiveHint: &yes, IdempotentHint: true, OpenWorldHint: &no}
 	addTool(m, "search", searchDescription, reads, s.search)
+	addTool(m, "similar", similarDescription, reads, s.similar)
 	addTool(m, "explain", explainDescription, reads, s.explain)
 	addTool(m, "compare", compareDescription, reads, s.compare)
 	addTool(m, "claims", claimsDescription, reads, s.claims)

@@ -96,6 +96,8 @@ export class Reading {
   findings = (query) => this.#read("findings", query);
   /** @type {(id: string) => Promise<Explanation>} */
   explain = (id) => this.#read(`findings/${whole(id)}/explain`);
+  /** @type {(query: Query) => Promise<{matches: Match[]}>} */
+  similar = (query) => this.#read("similar", query);
   /** @type {(query: Query) => Promise<ClaimPage>} */
   claims = (query) => this.#read("claims", query);
   /** @type {(id: string) => Promise<Claim>} */

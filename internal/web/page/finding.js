@@ -22,6 +22,7 @@ import {
   table,
   time,
 } from "./parts.js";
+import { suggestions } from "./similar.js";
 import { regression, witnesses } from "./witnesses.js";
 
 /** @import { Child } from "./dom.js" */
@@ -189,6 +190,7 @@ export async function findingView(api, query) {
     witnesses(e),
     grouping(e),
     elsewhere("similar", "Other spellings", e.similar),
+    await suggestions(api, f.id),
     widest && (await lineageSection(api, widest.id, [claimLink(widest.id), " "])),
     messages(f, page, query),
   ];

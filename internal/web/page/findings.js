@@ -18,6 +18,7 @@ import {
   table,
   time,
 } from "./parts.js";
+import { byWords } from "./similar.js";
 
 /** @import { Reading } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -209,6 +210,7 @@ export async function findingsView(api, query) {
     page.findings.length > 0
       ? findingTable(page.findings, Boolean(query.open), Boolean(query.joined))
       : html("p", { class: "card empty" }, q || filtered || page.next ? nothing : "This node holds no findings yet."),
+    q && page.findings.length === 0 && !filtered && (await byWords(api, q)),
     pager("", query, page.next),
   ];
 }
