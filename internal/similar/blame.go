@@ -151,9 +151,7 @@ func (q *crashQuestion) overlap(a, b *stack, project string) (shared float64, cu
 	frames, most := min(a.depth, indexedFrames), 0.0
 	blame := q.blame(a, frames, project)
 	for i, f := range a.frames[:frames] {
-		j := slices.IndexFunc(b.frames[:b.depth], func(g frame) bool {
-			return g.function == f.function && (g.file == f.file || g.file == "" || f.file == "")
-		})
+		j := slices.IndexFunc(b.frames[:b.depth], f.mayBe)
 		if j < 0 {
 			continue
 		}

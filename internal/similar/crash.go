@@ -1,6 +1,7 @@
 package similar
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -21,7 +22,13 @@ type stack struct {
 }
 
 // A frame has the last part of a function's name and of its file's, on which compilers and checkouts agree.
-type frame struct{ function, file string }
+// Its scope, such as a class, is the part before that, which some compilers leave out.
+type frame struct{ scope, function, file string }
+
+func (f frame) mayBe(g frame) bool {
+	agree := func(a, b string) bool { return a == b || a == "" || b == "" }
+	return f.function == g.function && agree(f.file, g.file) && agree(f.scope, g.scope)
+}
 
 func (f frame) term(project string, r role) Term {
 	return termOf(f.function, hashOf(project)+hashOf(f.file), r)
@@ -96,7 +103,7 @@ func cutFrameNumber(line string) (text string, isFrame bool) {
 // loses its weight as soon as a few findings have it.
 var (
 	runtimeNames   = []string{"__", "_IO_", "std::", "core::", "alloc::", "fuzzer::", "runtime.", "testing.", "operator new", "operator delete", "abort ", "raise ", "panic "}
-	runtimeFolders = []string{"libsanitizer/", "compiler-rt/", "sysdeps/", "include/c++/", "/usr/include/x86", "/rustc/", "/go/src/"}
+	runtimeFolders = []string{"libsanitizer/", "compiler-rt/", "../sysdeps/", "include/c++/", "/usr/include/x86", "/rustc/", "/go/src/"}
 )
 
 // parseFrame reads "FUNCTION SOURCE (MODULE+OFFSET)", which may lack either of the last two.
@@ -120,32 +127,46 @@ func parseFrame(text string) (f frame, own bool) {
 		if f.file, _, _ = strings.Cut(source[slash+1:], ":"); !strings.Contains(f.file, ".") || strings.HasSuffix(f.file, ".o") {
 			f.file = "" // a symbolizer's stand-in, such as "??"
 		}
-		text, _, _ = strings.Cut(text[:space], " /")
+		// A path may have spaces, and a function has none unless it has brackets too.
+		if text, _, _ = strings.Cut(text[:space], " /"); strings.IndexByte(text, '(') < 0 && strings.IndexByte(text, '<') < 0 {
+			text, _, _ = strings.Cut(text, " ")
+		}
 	}
-	f.function = lastName(text)
+	f.scope, f.function = splitSignature(text)
 	return f, f.function != ""
 }
 
-// lastName returns "at" for "int png::Row<T>::at(int) const", "png.(*Row).at.func1" or "at.part.0". An operator goes by its class.
-func lastName(signature string) (name string) {
+// splitSignature returns "Row" and "at" for "int png::Row<T>::at(int) const", "png.(*Row).at.func1" or "<png::Row as Index>::at".
+// An operator goes by its class.
+func splitSignature(signature string) (scope, name string) {
+	var outer string // what the next name would be in
+	inReceiver := false
 	for i, depth := 0, 0; i < len(signature); i++ {
-		switch signature[i] {
-		case '(', '<', '[', '{':
+		switch b := signature[i]; {
+		case b == '(' || b == '<' || b == '[' || b == '{':
+			inReceiver = depth == 0 && (i == 0 || signature[i-1] == '.')
 			depth++
-		case ')', '>', ']', '}':
-			depth = max(depth-1, 0)
-		default:
-			end := wordEnd(signature, i)
-			word := signature[i:end]
-			if word == "operator" && depth == 0 {
-				return name
-			} else if word != "" && depth == 0 && !isSuffix(word) {
-				name = word
+		case b == ')' || b == '>' || b == ']' || b == '}':
+			depth, inReceiver = max(depth-1, 0), false
+		case b == ' ' && depth == 0:
+			outer = ""
+		case b == ' ':
+			inReceiver = false
+		case inWord[b]:
+			word := signature[i:wordEnd(signature, i)]
+			i += len(word) - 1
+			switch {
+			case inReceiver:
+				outer = word
+			case depth > 0 || isSuffix(word):
+			case word == "operator":
+				return scope, cmp.Or(name, word)
+			default:
+				scope, name, outer = outer, word, word
 			}
-			i = max(i, end-1)
 		}
 	}
-	return name
+	return scope, name
 }
 
 // isSuffix reports a word that a compiler puts after a function's name.

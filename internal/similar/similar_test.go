@@ -12,17 +12,17 @@ import (
 
 func TestStacksAreReadInEachToolsForm(t *testing.T) {
 	for body, want := range map[string]string{
-		"#0 in __interceptor_strcpy ../libsanitizer/asan/a.cpp:4\n#1 in label /w/mill.c:12\n#2 in label /w/mill.c:13": "0 label mill.c",
-		"  #0 0x4f in free (/w/a.out+0x1) (BuildId: ab)\n  #1 0x5f in f.part.0 src/a.c:3:9":                           "0 f a.c",
-		"#0 0x4f in inflate (/w/a.out+0x1)\n#1 0x5f  (/w/a.out+0x2)":                                                  "0 inflate ",
-		"#0 in int png::Row<a::B>::at(int (*)(int)) const /my work/row.cc:8":                                          "0 at row.cc",
-		"#0 in png::Row::operator<<(int) row.cc:8\n#1 in (anonymous namespace)::go() row.cc:9":                        "0 Row row.cc go row.cc",
-		"#0 in runtime.gopanic /go/panic.go:1\n#1 in main.(*anvil).strike.func1 /w/forge.go:21":                       "0 strike forge.go",
-		"#3 in <u8 as a::B>::c /rustc/5/x.rs:1\n#4 in <loom::Warp as loom::T>::pull::h0123456789abcdef ./l.rs:9:8":    "0 pull l.rs",
-		"Write at 0x1:\n#0 put a.c:1 (a+0x1)\nPrevious read:\n#0 get a.c:2 (a+0x2)\nT1 created by T0\n#0 go a.c:3":    "0 put a.c 0 get a.c",
-		"#0 in a a.c:1\nfreed by thread T0\n#0 in b b.c:1\npreviously allocated by thread T0\n#0 in c c.c:1":          "0 a a.c 1 b b.c 2 c c.c",
-		"Direct leak of 1 byte(s) in 1 object(s) allocated from:\n#0 in a a.c:1":                                      "2 a a.c",
-		"#1 in our list of worries.\n#2 is the cache\n# Heading\n#":                                                   "",
+		"#0 in __interceptor_strcpy ../libsanitizer/asan/a.cpp:4\n#1 in label /w/mill.c:12\n#2 in label my work/mill.c:13": "0 label mill.c",
+		"  #0 0x4f in free (/w/a.out+0x1) (BuildId: ab)\n  #1 0x5f in f.part.0 src/a.c:3:9":                                "0 f a.c",
+		"#0 0x4f in inflate (/w/a.out+0x1)\n#1 0x5f  (/w/a.out+0x2)":                                                       "0 inflate ",
+		"#0 in int png::Row<a::B>::at(int (*)(int)) const /my work/row.cc:8":                                               "0 Row.at row.cc",
+		"#0 in png::Row::operator<<(int) row.cc:8\n#1 in (anonymous namespace)::go() row.cc:9":                             "0 png.Row row.cc anonymous.go row.cc",
+		"#0 in runtime.gopanic /go/panic.go:1\n#1 in main.(*anvil).strike.func1 /w/forge.go:21":                            "0 anvil.strike forge.go",
+		"#3 in <u8 as a::B>::c /rustc/5/x.rs:1\n#4 in <loom::Warp as loom::T>::pull::h0123456789abcdef ./l.rs:9:8":         "0 Warp.pull l.rs",
+		"Write at 0x1:\n#0 put a.c:1 (a+0x1)\nPrevious read:\n#0 get a.c:2 (a+0x2)\nT1 created by T0\n#0 go a.c:3":         "0 put a.c 0 get a.c",
+		"#0 in a a.c:1\nfreed by thread T0\n#0 in b b.c:1\npreviously allocated by thread T0\n#0 in c c.c:1":               "0 a a.c 1 b b.c 2 c c.c",
+		"Direct leak of 1 byte(s) in 1 object(s) allocated from:\n#0 in a a.c:1":                                           "2 a a.c",
+		"#1 in our list of worries.\n#2 is the cache\n# Heading\n#":                                                        "",
 	} {
 		var c crash
 		c.parse(body, mostFrames)
@@ -30,7 +30,7 @@ func TestStacksAreReadInEachToolsForm(t *testing.T) {
 		for _, s := range c.stacks[:c.count] {
 			got = append(got, fmt.Sprint(s.role))
 			for _, f := range s.frames[:s.depth] {
-				got = append(got, f.function, f.file)
+				got = append(got, strings.TrimPrefix(f.scope+"."+f.function, "."), f.file)
 			}
 		}
 		if strings.Join(got, " ") != want {
@@ -85,6 +85,7 @@ func TestBlameFallsOnRareFrames(t *testing.T) {
 		l.add(overflow("p", fmt.Sprint("read_", i), "make_row"))
 	}
 	l.add(Statement{"analysis", "Nothing in resize_table checks the length."})
+	l.add(Statement{"p SEGV at", "#0 in Row::at(int) a.cc:2"})
 	wild := Statement{"p SEGV read_7", "SEGV on unknown address 0x7f0000001000\n#0 in read_7 a.c:1"}
 	null := Statement{wild.Subject, strings.Replace(wild.Body, "7f0000001", "000000000", 1)}
 	for name, c := range map[string]struct {
@@ -98,6 +99,8 @@ func TestBlameFallsOnRareFrames(t *testing.T) {
 		"a rival suspect":   {overflow("p", "read_7", "make_short"), "both crash in read_7", 0.4, Sure},
 		"a wild access":     {wild, "both crash in read_7", Sure, 0.99},
 		"a null pointer":    {null, "both crash in read_7; another kind of fault", 0.3, Sure},
+		"another class's":   {Statement{"p", "#0 in Col::at(int) a.cc:1"}, "", 0, 0},
+		"no class":          {Statement{"p", "#0 in at a.cc:1"}, "both crash in at", Sure, 0.99},
 		"only helpers":      {overflow("p", "read_new", "make_row"), "", 0, 0.1},
 		"another project's": {overflow("q", "read_7", "make_row"), "", 0, 0},
 		"an analysis":       {overflow("p", "resize_table", "make_row"), "mentions resize_table", 0.1, Sure},
