@@ -47,6 +47,9 @@ func (c *crash) read(body string, depth int, needsFile bool) (found bool) {
 	title, inStack := "", false
 	for line := range strings.Lines(body) {
 		line = strings.TrimSpace(line)
+		if open != nil && open.depth == depth && inStack && strings.HasPrefix(line, "#") {
+			continue
+		}
 		text, isFrame := cutFrameNumber(line)
 		if !isFrame {
 			title, inStack = line, false
@@ -59,7 +62,7 @@ func (c *crash) read(body string, depth int, needsFile bool) (found bool) {
 				open.role = r
 			}
 		}
-		if open == nil || open.depth == depth {
+		if open == nil {
 			continue
 		}
 		f, own := parseFrame(text)

@@ -6,6 +6,7 @@
 package similar
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -63,8 +64,8 @@ func (t Term) role() role { return role(t >> 1 % (1 << roleBits)) }
 func hashOf(name string) uint64 {
 	var room [64]byte
 	n := copy(room[:], name)
-	for i, b := range room[:n] {
-		room[i] = b | 0x20
+	for i := 0; i < n; i += 8 {
+		binary.LittleEndian.PutUint64(room[i:], binary.LittleEndian.Uint64(room[i:])|0x2020202020202020)
 	}
 	return xxhash.Sum64(room[:n])
 }
@@ -75,7 +76,7 @@ func crashesOf(project string) Term { return termOf("", hashOf(project), crashed
 var allProse = termOf("", 0, said)
 
 // These bound the terms of a finding, and so its cost.
-const indexedFrames, indexedWords, indexedBytes = 4, 20, 4 << 10
+const indexedFrames, indexedWords, indexedBytes = 4, 16, 4 << 10
 
 // AppendTerms appends those under which a finding is indexed.
 func AppendTerms(terms []Term, s Statement) []Term {
