@@ -40,8 +40,12 @@ class RealNode(unittest.TestCase):
         log = "    #0 0x1 in {} a.c:1\nfreed by thread T0 here:\n    #0 0x2 in drop_{} b.c:2\n"
         first = self.ann.observe(f"{project} double-free one", "reported", body=log.format("one", project))
         [match] = self.bob.similar(log.format("two", project), project=project).matches
-        self.assertEqual((match.id, match.count, match.why), (first.finding, 1, f"both were freed in drop_{project}"))
-        self.assertEqual([m.id for m in self.bob.similar(f"drop_{project}", limit=1).matches], [first.finding])
+        self.assertEqual(
+            (match.id, match.count, match.why), (first.finding, 1, f"both were freed in drop_{project}")
+        )
+        self.assertEqual(
+            [m.id for m in self.bob.similar(f"drop_{project}", limit=1).matches], [first.finding]
+        )
         second = self.bob.observe(f"{project} double-free two", "reported", body=log.format("two", project))
         self.assertEqual([m.id for m in self.bob.similar_to(second.id).matches], [first.finding])
 
