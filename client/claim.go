@@ -46,7 +46,7 @@ type Evidence struct {
 type Request struct {
 	Kind       Kind       `json:"kind" enum:"observe,relay,derive,retract,resolve" doc:"Required, so that hearsay never becomes an observation by default."`
 	Parents    []string   `json:"parents,omitempty" doc:"One id for a relay, a retraction or a resolve, 1 to 1,024 for a derive. Order and repeats do not matter. A resolve cites any observation or derivation in its finding."`
-	About      []string   `json:"about,omitempty" doc:"Observations and derivations: up to 16 ids of claims that it concerns but does not rest on. They need not be held, affect no count and keep nothing from expiring."`
+	About      []string   `json:"about,omitempty" doc:"Observations and derivations: up to 16 ids of claims or findings that it concerns but does not rest on. They need not be held, affect no count and keep nothing from expiring."`
 	Finding    string     `json:"finding,omitempty" doc:"In place of subject and verdict: the id of the finding to join. In a resolve, in place of parents. One that the node does not hold is a 404."`
 	Run        string     `json:"run,omitempty" doc:"Observations only, up to 256 bytes: which act of observing this reports. Copies of one run count once."`
 	Report     string     `json:"report,omitempty" doc:"With run, up to 256 bytes: which of that run's reports this is, such as a file's hash. Whoever gives it as a run has a copy."`
@@ -97,7 +97,7 @@ type Claim struct {
 	Copy         bool        `json:"copy,omitzero" doc:"The source says that somebody else saw it."`
 	BuiltAt      time.Time   `json:"built_at,omitzero" doc:"The source's."`
 	AfterResolve time.Time   `json:"after_resolve,omitzero" doc:"The source's: the at of a resolve that it is later than, though a wrong clock says otherwise. Only a resolve from below feature level 5 needs it."`
-	About        []string    `json:"about,omitempty" doc:"The claims that the source concerns but does not rest on."`
+	About        []string    `json:"about,omitempty" doc:"The claims and findings that the source concerns but does not rest on."`
 	Retracted    bool        `json:"retracted,omitzero" doc:"Its source was withdrawn. Its count does not change."`
 	WithdrawnBy  Withdrawal  `json:"withdrawn_by,omitempty" enum:"retraction,void,roots" doc:"With retracted: what withdrew it."`
 	Withheld     bool        `json:"withheld,omitzero" doc:"The authority has withheld the source's body and evidence. In a finding with no verdict the other claims lose that same body, but keep their evidence."`

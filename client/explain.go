@@ -9,25 +9,37 @@ import (
 type Explanation struct {
 	Finding Finding `json:"finding"`
 	// Claim is set when a claim was explained. The numbers and witnesses are then the claim's.
-	Claim          *Claim           `json:"claim,omitempty"`
-	Count          int              `json:"count"`
-	Standing       int              `json:"standing" doc:"The counted origins with a root that was not withdrawn. For a finding it equals count."`
-	OwnEvidence    int              `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
-	Witnesses      []Testimony      `json:"witnesses" doc:"One claim for each counted origin."`
-	SeenSince      []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding or group, the latest claim of each origin in its joined_open_count."`
-	SharedEvidence []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
-	Uncounted      []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
-	Changed        []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict, unless they concluded one of the two from the other."`
-	Echoes         int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
-	Rivals         []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
-	Similar        []Finding        `json:"similar" doc:"Findings whose subject differs only in letter case or old spelling, highest count first."`
-	Members        []Finding        `json:"members,omitempty" doc:"The findings that it is joined with, and itself, oldest first."`
-	JoinedRivals   []Finding        `json:"joined_rivals,omitempty" doc:"Findings with another verdict on the other subjects of its group, highest count first."`
-	Links          []Link           `json:"links,omitempty" doc:"The links that join its subject's group, and then those of its subject that do not hold yet."`
-	GroupTooLarge  bool             `json:"group_too_large,omitzero" doc:"Links connect more than 256 subjects, so none of them is joined."`
-	Alike          []Finding        `json:"alike,omitempty" doc:"Up to 10 findings with its verdict that are not joined with it, and whose subjects differ only in a line or a caller."`
-	More           bool             `json:"more,omitzero" doc:"A list was cut, at limit items or 4 MiB. The counts are still exact."`
+	Claim             *Claim           `json:"claim,omitempty"`
+	Count             int              `json:"count"`
+	Standing          int              `json:"standing" doc:"The counted origins with a root that was not withdrawn. For a finding it equals count."`
+	OwnEvidence       int              `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
+	Witnesses         []Testimony      `json:"witnesses" doc:"One claim for each counted origin."`
+	SeenSince         []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding or group, the latest claim of each origin in its joined_open_count."`
+	SharedEvidence    []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
+	Uncounted         []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
+	Changed           []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict, unless they concluded one of the two from the other."`
+	Echoes            int              `json:"echoes" doc:"The finding's messages that added no origin to its count."`
+	Rivals            []Finding        `json:"rivals" doc:"Other findings on the same subject, highest count first."`
+	Similar           []Finding        `json:"similar" doc:"Findings whose subject differs only in letter case or old spelling, highest count first."`
+	Members           []Finding        `json:"members,omitempty" doc:"The findings that it is joined with, and itself, oldest first."`
+	JoinedRivals      []Finding        `json:"joined_rivals,omitempty" doc:"Findings with another verdict on the other subjects of its group, highest count first."`
+	Joined            *JoinedWitnesses `json:"joined,omitempty" doc:"For a finding that is joined: why its group has its joined_count."`
+	Resolve           *Claim           `json:"resolve,omitempty" doc:"For a resolved finding or group, the latest resolve."`
+	Concerning        []Finding        `json:"concerning,omitempty" doc:"For a finding: the others that have a claim about it, its members or its rivals, such as tested patches. Highest count first."`
+	ConcerningPartial bool             `json:"concerning_partial,omitzero" doc:"Those have over 128 claims, and what names only a later one may be missing from concerning. A list of claims by about has all."`
+	Links             []Link           `json:"links,omitempty" doc:"The links that join its subject's group, and then those of its subject that do not hold yet."`
+	GroupTooLarge     bool             `json:"group_too_large,omitzero" doc:"Links connect more than 256 subjects, so none of them is joined."`
+	Alike             []Finding        `json:"alike,omitempty" doc:"Up to 10 findings with its verdict that are not joined with it, and whose subjects differ only in a line or a caller."`
+	More              bool             `json:"more,omitzero" doc:"A list was cut, at limit items or 4 MiB. The counts are still exact."`
 	View
+}
+
+// JoinedWitnesses is the witnesses of a group's findings, taken as one finding's.
+type JoinedWitnesses struct {
+	Witnesses      []Testimony      `json:"witnesses" doc:"One claim for each origin in joined_count."`
+	Uncounted      []Uncounted      `json:"uncounted"`
+	OwnEvidence    *int             `json:"own_evidence,omitempty" doc:"Absent if the group is too large to compare it all. shared_evidence is then among the listed claims."`
+	SharedEvidence []SharedEvidence `json:"shared_evidence"`
 }
 
 // Testimony is a witness with what it observed.

@@ -32,7 +32,7 @@ type FindingQuery struct {
 // ClaimQuery selects claims. Zero fields select every accepted claim.
 type ClaimQuery struct {
 	Finding, Agent string
-	// On selects the claims that have this parent, and About the observations and derivations that concern this claim.
+	// On selects the claims that have this parent, and About the observations and derivations that concern this claim or finding.
 	On, About string
 	// Since is inclusive and Until exclusive. Both go by the clock in the id.
 	Since, Until time.Time

@@ -30,7 +30,7 @@ func newClaimsCommand() *cobra.Command {
 	var query client.ClaimQuery
 	cmd.Flags().StringVar(&query.Agent, "agent", "", "only this agent's")
 	cmd.Flags().StringVar(&query.On, "on", "", "only those that rest directly on the claim with this `id`")
-	cmd.Flags().StringVar(&query.About, "about", "", "only those that concern the claim with this `id`")
+	cmd.Flags().StringVar(&query.About, "about", "", "only those that concern the finding or claim with this `id`")
 	timeFlag(cmd, "since", &query.Since, "only from this moment on")
 	timeFlag(cmd, "until", &query.Until, "only before this moment")
 	pageFlags(cmd, &query.Limit, &query.After)
@@ -40,7 +40,7 @@ func newClaimsCommand() *cobra.Command {
 		cmd.MarkFlagsMutuallyExclusive("follow", filter)
 	}
 	return withReadSession(cmd, func(s *session, _ []string) error {
-		if err := cmp.Or(s.completeClaimID("--on", &query.On), s.completeClaimID("--about", &query.About)); err != nil {
+		if err := cmp.Or(s.completeID("--on", &query.On, pasted.ClaimIDs), s.completeID("--about", &query.About, pasted.IDs)); err != nil {
 			return err
 		}
 		switch {
@@ -66,13 +66,13 @@ func newClaimsCommand() *cobra.Command {
 	})
 }
 
-// completeClaimID makes a flag's value, if it has one, a claim's whole id.
-func (s *session) completeClaimID(flag string, id *string) error {
+// completeID makes a flag's value, if it has one, a whole id of a sort that read takes.
+func (s *session) completeID(flag string, id *string, read func(...string) ([]string, error)) error {
 	if *id == "" {
 		return nil
 	}
 	whole, wholeErr := s.wholeID(*id)
-	ids, err := pasted.ClaimIDs(whole)
+	ids, err := read(whole)
 	if err = cmp.Or(wholeErr, err); err != nil {
 		return fmt.Errorf("%s: %w", flag, err)
 	}

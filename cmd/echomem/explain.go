@@ -92,11 +92,19 @@ func (s *session) printExplanation(e client.Explanation) {
 	if e.Claim != nil {
 		s.print("This claim (%s by %s) has count %d, of which %d still stand; the witnesses below are the claim's.", e.Claim.Kind, e.Claim.Agent, e.Count, e.Standing)
 	}
+	if j := e.Joined; j != nil { // the rest is about the whole bug
+		s.print("\nWith the findings that are joined with it, the count is %d. The witnesses below are the whole bug's.", f.JoinedCount)
+		e.Count, e.Witnesses, e.Uncounted, e.SharedEvidence = f.JoinedCount, j.Witnesses, j.Uncounted, j.SharedEvidence
+	}
 	for i, w := range e.Witnesses {
 		s.printWitness(fmt.Sprint("Witness ", i+1), w, f)
 	}
 	if left := e.Count - len(e.Witnesses); left > 0 {
 		s.print("\n%d more witnesses are counted, but not listed.", left)
+	}
+	if r := e.Resolve; r != nil {
+		s.print("\nResolved by %s at %s\n  claim %s", r.Agent, timeText(r.At), r.ID)
+		terminal.Quote(s.out, "  ", terminal.Cut(r.Body, quoteLength))
 	}
 	for _, w := range e.SeenSince {
 		s.printWitness("Seen since it was resolved", w, f)
@@ -110,6 +118,11 @@ func (s *session) printExplanation(e client.Explanation) {
 		}
 	}
 	s.printOthers("Other findings on this subject:", e.Rivals)
+	s.printOthers("Other verdicts on the subjects that it is joined with:", e.JoinedRivals)
+	s.printOthers("Findings about it, such as tested patches:", e.Concerning)
+	if e.ConcerningPartial {
+		s.print("\nIt has too many claims to look for all that is about them. `echomem claims --about %s` does.", f.ID)
+	}
 	s.printOthers("Counted apart, because the subject is spelt differently:", e.Similar)
 	s.printGrouping(e)
 	if e.More {
@@ -183,7 +196,13 @@ func (s *session) printSharedEvidence(e client.Explanation) {
 	if e.Count < 2 {
 		return
 	}
-	s.print("\n%d of the %d witnesses gave evidence that no earlier one gave.", e.OwnEvidence, e.Count)
+	own := &e.OwnEvidence
+	if e.Joined != nil {
+		own = e.Joined.OwnEvidence
+	}
+	if s.print(""); own != nil {
+		s.print("%d of the %d witnesses gave evidence that no earlier one gave.", *own, e.Count)
+	}
 	if len(e.SharedEvidence) == 0 {
 		s.print("No two witnesses%s gave the same evidence.", mark(e.More, " of those that were checked"))
 		return

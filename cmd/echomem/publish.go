@@ -58,7 +58,7 @@ func newPublishFlags(cmd *cobra.Command, kind client.Kind) *publishFlags {
 		methodFlag(cmd, &p.request.Method)
 		flags.StringVar(&p.request.Key, "key", "", "a name for what this says; once a claim of yours with that key, run or report is withdrawn, it stays so")
 		flags.StringVar(&p.request.Finding, "finding", "", "in place of a subject and verdict, the `id` of the finding to join")
-		flags.StringSliceVar(&p.request.About, "about", nil, "the `ids` of claims that it concerns but does not rest on, such as the bug that a patch fixes; may be repeated")
+		flags.StringSliceVar(&p.request.About, "about", nil, "the `ids` of findings or claims that it concerns but does not rest on, such as the bug that a patch fixes; may be repeated")
 		p.evidence.addTo(cmd)
 	}
 	return p
@@ -105,7 +105,7 @@ func (p *publishFlags) build() (client.Request, error) {
 	if request.Parents, err = pasted.ClaimIDs(request.Parents...); err != nil {
 		return request, err
 	}
-	if request.About, err = pasted.ClaimIDs(request.About...); err != nil {
+	if request.About, err = pasted.IDs(request.About...); err != nil {
 		return request, fmt.Errorf("--about: %w", err)
 	}
 	if p.bodyFile != "" {

@@ -101,7 +101,6 @@ func (s *session) printGrouping(e client.Explanation) {
 		s.print("\nIt is not joined: links connect its subject with more than %d. Retract those that are wrong.", client.MaxJoined)
 	}
 	s.printOthers("Joined as one bug, oldest first:", e.Members)
-	s.printOthers("Other verdicts on the subjects that it is joined with:", e.JoinedRivals)
 	for _, link := range e.Links {
 		s.print("\nLink %s: %s.", link.ID, link.Joining())
 		s.print("  %s\n  %s", terminal.Line(link.Subject), terminal.Line(link.SameAs))

@@ -28,7 +28,7 @@ type claimsParams struct {
 	Finding string `query:"finding"`
 	Agent   string `query:"agent"`
 	On      string `query:"on" doc:"A claim's id. Only the claims that have it as a parent."`
-	About   string `query:"about" doc:"A claim's id, held or not. Only the observations and derivations that name it in about."`
+	About   string `query:"about" doc:"A claim's or finding's id, held or not. Only the observations and derivations that name it in about. A finding stands for its claims too, and for its group."`
 	Since   string `query:"since" doc:"RFC 3339. The lowest clock of an id."`
 	Until   string `query:"until" doc:"RFC 3339. Ids have a lower clock than this."`
 	Status  string `query:"status" enum:"accepted,pending"`
@@ -142,7 +142,9 @@ func (p *claimsParams) query() (q query.ClaimQuery, err error) {
 	if q.On, err = parseOptionalID("on", p.On); err != nil {
 		return q, err
 	}
-	if q.About, err = parseOptionalID("about", p.About); err != nil {
+	if finding, notOne := claim.ParseFindingID(p.About); notOne == nil {
+		q.About = new(finding.AsAbout())
+	} else if q.About, err = parseOptionalID("about", p.About); err != nil {
 		return q, err
 	}
 	if q.Since, err = parseLowerBound("since", p.Since); err != nil {

@@ -56,29 +56,50 @@ func (s *server) explain(c *call, found *explain.Explanation) (client.Explanatio
 		Members: mapped(found.Members, findingOf), Links: mapped(found.Links, linkOf), GroupTooLarge: found.TooLarge, Alike: mapped(found.Alike, findingOf),
 		JoinedRivals: mapped(found.JoinedRivals, findingOf),
 	}
-	quoted := 0
-	for i := range found.Testimony {
-		e.Witnesses, quoted = append(e.Witnesses, testimonyOf(&found.Testimony[i])), quoted+found.Testimony[i].Block.Size()
+	e.Concerning, e.ConcerningPartial = mapped(found.Concerning, findingOf), found.ConcerningPartial
+	if found.Resolve != nil {
+		e.Resolve = new(listedClaimOf(found.Resolve))
 	}
-	for i := range found.SeenSince {
-		e.SeenSince = append(e.SeenSince, testimonyOf(&found.SeenSince[i]))
+	q := quoter{queries: s.Queries}
+	e.Witnesses, e.Uncounted = q.testimony(found.Testimony), q.uncounted(found.Uncounted)
+	if j := found.Joined; j != nil {
+		e.Joined = &client.JoinedWitnesses{
+			Witnesses: q.testimony(j.Testimony), Uncounted: q.uncounted(j.Uncounted), OwnEvidence: j.OwnEvidence, SharedEvidence: mapped(j.Shared, sharedOf),
+		}
 	}
-	for _, u := range found.Uncounted {
+	e.More = found.More || q.bytes > maxTestimonyBytes || len(e.Witnesses) < e.Count
+	e.SeenSince = q.testimony(found.SeenSince)
+	return e, q.err
+}
+
+// quoter counts the bytes that an explanation quotes, and keeps the first error.
+type quoter struct {
+	queries *query.Queries
+	bytes   int
+	err     error
+}
+
+func (q *quoter) testimony(claims []query.Resolved) (list []client.Testimony) {
+	for i := range claims {
+		list, q.bytes = append(list, testimonyOf(&claims[i])), q.bytes+claims[i].Block.Size()
+	}
+	return list
+}
+
+func (q *quoter) uncounted(all []explain.Uncounted) (list []client.Uncounted) {
+	for _, u := range all {
 		shown := client.Uncounted{Witness: client.Witness{Origin: u.Origin, ID: u.ID.String()}, Reason: client.Reason(u.Reason), CopyOf: u.CopyOf}
 		if u.By != (claim.ID{}) {
 			shown.By = u.By.String()
 		}
-		if shown.Reason == client.Retracted && quoted <= maxTestimonyBytes {
-			retraction, err := s.Queries.Claim(u.By)
-			if err != nil {
-				return e, err
-			}
-			shown.Body, quoted = retraction.Body, quoted+retraction.Block.Size()
+		if shown.Reason == client.Retracted && q.bytes <= maxTestimonyBytes && q.err == nil {
+			var retraction query.Resolved
+			retraction, q.err = q.queries.Claim(u.By)
+			shown.Body, q.bytes = retraction.Body, q.bytes+retraction.Block.Size()
 		}
-		e.Uncounted = append(e.Uncounted, shown)
+		list = append(list, shown)
 	}
-	e.More = found.More || quoted > maxTestimonyBytes || len(e.Witnesses) < e.Count
-	return e, nil
+	return list
 }
 
 func testimonyOf(held *query.Resolved) client.Testimony {

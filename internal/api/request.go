@@ -84,10 +84,10 @@ func (r *request) parse(data []byte, now time.Time) (c claim.Claim, err error) {
 	c.Report, c.Key, c.Line = claim.DigestOf(r.Report), claim.DigestOf(r.Key), claim.DigestOf(r.Line)
 	c.Method, c.Copy = r.Method, r.Copy
 	c.SameAs = orEmpty(r.SameAs)
-	if c.Parents, err = parseIDs("parents", r.Parents); err != nil {
+	if c.Parents, err = parseIDs("parents", r.Parents, claim.ParseID); err != nil {
 		return c, err
 	}
-	if c.About, err = parseIDs("about", r.About); err != nil {
+	if c.About, err = parseIDs("about", r.About, claim.ParseAbout); err != nil {
 		return c, err
 	}
 	if c.Evidence, err = r.evidence(); err != nil {
@@ -157,9 +157,9 @@ func (r *request) checkFieldsOf(kind claim.Kind) error {
 	return nil
 }
 
-func parseIDs(field string, texts []string) (ids []claim.ID, err error) {
+func parseIDs(field string, texts []string, parse func(string) (claim.ID, error)) (ids []claim.ID, err error) {
 	for i, text := range texts {
-		id, err := claim.ParseID(text)
+		id, err := parse(text)
 		if err != nil {
 			return nil, invalid(fmt.Sprintf("%s[%d]", field, i), "%v", err)
 		}

@@ -89,3 +89,16 @@ func ClaimIDs(texts ...string) ([]string, error) {
 	}
 	return ids, nil
 }
+
+// IDs returns the canonical form of each text, which must be the id of a claim or of a finding.
+func IDs(texts ...string) ([]string, error) {
+	var ids []string
+	for _, text := range texts {
+		id, _, err := ID(text)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}

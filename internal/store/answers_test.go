@@ -193,6 +193,7 @@ func (w *world) checkExplanation(s *Store, o *oracle, f *expectedFinding) {
 	w.equal("an explanation", []any{e.Finding, e.Standing, e.OwnEvidence}, []any{f.Finding, f.Count, o.ownEvidence(f.statements, f.standing)})
 	w.checkWitnesses(e.Witnesses, f.standing)
 	w.checkUncounted(o, e.Uncounted, f.statements, f.standing)
+	w.checkBug(s, o, f, &e)
 
 	sharers, warned, sharing := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, shared := range e.Shared {

@@ -72,7 +72,7 @@ func (o *oracle) evaluateAsOne(findings []*expectedFinding) {
 	all, g := &expectedFinding{standing: claimSet{}}, new(query.Group)
 	for _, f := range findings {
 		all.members, all.statements = append(all.members, f.members...), append(all.statements, f.statements...)
-		f.Group, g.Members = g, append(g.Members, f.ID)
+		f.Group, f.group, g.Members = g, all, append(g.Members, f.ID)
 	}
 	apart := *o
 	apart.judged = maps.Clone(o.judged)

@@ -47,7 +47,7 @@ interface Finding {
   withheld?: boolean;
   joined_count: number;
   joined_open_count: number;
-  group?: { findings: number } & Pick<
+  group?: { findings: number; oldest: string } & Pick<
     Finding,
     "cited" | "nodes" | "methods" | "claims" | "last_at" | "resolved_at" | "resolved_by"
   >;
@@ -110,6 +110,7 @@ interface ClaimPage {
 }
 
 interface Testimony {
+  subject: string;
   method?: string;
   built_at?: string;
   origin: string;
@@ -139,18 +140,25 @@ interface ChangedVerdict {
   verdict: string;
 }
 
-interface Explanation {
+interface Witnessed {
+  witnesses: Testimony[];
+  shared_evidence: (Evidence & { origins: string[] })[];
+  own_evidence?: number;
+  uncounted: Uncounted[];
+}
+
+interface Explanation extends Witnessed {
   finding: Finding;
   members?: Finding[];
   links?: Link[];
   group_too_large?: boolean;
   alike?: Finding[];
   joined_rivals?: Finding[];
-  witnesses: Testimony[];
+  joined?: Witnessed;
+  resolve?: Claim;
+  concerning?: Finding[];
+  concerning_partial?: boolean;
   seen_since?: Testimony[];
-  shared_evidence: (Evidence & { origins: string[] })[];
-  own_evidence: number;
-  uncounted: Uncounted[];
   changed: ChangedVerdict[];
   similar: Finding[];
   echoes: number;

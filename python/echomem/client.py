@@ -97,7 +97,7 @@ class Client:
         """Say "I saw this myself". Never for something read in the memory: relay that.
 
         Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
-        `about` names claims that it concerns, such as the bug whose patch was tested.
+        `about` names findings or claims that it concerns, such as the bug whose patch was tested.
         See `Request` for `report`, `key`, `built_at` and `method`.
         """
         request = Request(
@@ -342,7 +342,7 @@ class Client:
     ) -> Pages[Claim]:
         """Iterate over accepted claims, or over pending ones, in the order of GET /v1/claims.
 
-        `on` selects those that have a claim as a parent, and `about` those that concern one.
+        `on` selects those that have a claim as a parent, and `about` those that concern a claim or finding.
         """
         query = {
             "finding": finding,

@@ -333,6 +333,17 @@ class SharedEvidence:
 
 
 @dataclass(frozen=True, slots=True)
+class JoinedWitnesses:
+    """The witnesses of a group's findings, taken as one finding's."""
+
+    witnesses: tuple[Testimony, ...]
+    uncounted: tuple[Uncounted, ...]
+    shared_evidence: tuple[SharedEvidence, ...]
+    own_evidence: int | None = None
+    """None if the group is too large for all its evidence to be compared."""
+
+
+@dataclass(frozen=True, slots=True)
 class Explanation(View):
     """Why a finding or a claim has its count."""
 
@@ -357,6 +368,11 @@ class Explanation(View):
     """Findings that are not joined with it, and differ only in a line or a caller."""
     joined_rivals: tuple[Finding, ...] = ()
     """Findings with another verdict on the other subjects of its group."""
+    joined: JoinedWitnesses | None = None
+    resolve: Claim | None = None
+    concerning: tuple[Finding, ...] = ()
+    """Findings with a claim about it, its members or its rivals, such as tested patches."""
+    concerning_partial: bool = False
 
 
 @dataclass(frozen=True, slots=True)

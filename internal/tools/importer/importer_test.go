@@ -37,7 +37,7 @@ func list(text string) (requests []string, summary Summary, err error) {
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	for clean, want := range map[string][]string{
 		request + "\n" + request: {request, request},
-		report:                   {`{"kind":"observe","run":"g","key":"g","subject":"app t R","verdict":"reported","body":"café"}`},
+		report:                   {`{"kind":"observe","run":"g","key":"g","method":"t","subject":"app t R","verdict":"reported","body":"café"}`},
 	} {
 		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 		if err != nil {

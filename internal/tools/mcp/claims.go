@@ -11,11 +11,11 @@ import (
 	"tallowreach.example/echomem/internal/terminal"
 )
 
-const claimsDescription = `List the claims that rest directly on a claim, or that are about it. Use on before you retract something, to see who built on it, and about to find the patches and tests that concern a bug.`
+const claimsDescription = `List the claims that rest directly on a claim, or that are about a claim or finding. Use on before you retract something, to see who built on it, and about to find the patches and tests that concern a bug.`
 
 type claimsInput struct {
 	On    string `json:"on,omitempty" jsonschema:"A claim's id. Gives the derivations, relays, retractions and resolves that have it as a parent."`
-	About string `json:"about,omitempty" jsonschema:"A claim's id. Gives the observations and derivations that name it in about."`
+	About string `json:"about,omitempty" jsonschema:"A finding's or claim's id. Gives the claims that name it in about."`
 	Limit int    `json:"limit,omitempty" jsonschema:"How many claims to return: 10 by default, 50 at most."`
 	After string `json:"after,omitempty" jsonschema:"The next value of the page before."`
 	staleInput
@@ -33,16 +33,16 @@ func (in claimsInput) query() (q client.ClaimQuery, err error) {
 		return q, errors.New("give on or about")
 	}
 	var errOn, errAbout error
-	q.On, errOn = optionalClaimID("on", in.On)
-	q.About, errAbout = optionalClaimID("about", in.About)
+	q.On, errOn = optionalID("on", in.On, pasted.ClaimIDs)
+	q.About, errAbout = optionalID("about", in.About, pasted.IDs)
 	return q, cmp.Or(errOn, errAbout)
 }
 
-func optionalClaimID(field, text string) (string, error) {
+func optionalID(field, text string, read func(...string) ([]string, error)) (string, error) {
 	if text == "" {
 		return "", nil
 	}
-	ids, err := pasted.ClaimIDs(text)
+	ids, err := read(text)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", field, err)
 	}

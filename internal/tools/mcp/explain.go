@@ -31,6 +31,9 @@ type explainAnswer struct {
 	Witnesses      []shownClaim     `json:"witnesses"`
 	LeftOut        int              `json:"witnesses_left_out,omitempty"`
 	SeenSince      []shownClaim     `json:"seen_since,omitempty" jsonschema:"The latest claim of each agent that saw it after it was resolved."`
+	Resolve        *shownClaim      `json:"resolve,omitempty"`
+	Joined         *joinedWitnesses `json:"joined,omitempty"`
+	Concerning     []rival          `json:"concerning,omitempty"`
 	SharedEvidence []sharedEvidence `json:"shared_evidence"`
 	Uncounted      []uncounted      `json:"uncounted" jsonschema:"Agents that made the statement and do not count."`
 	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject an unrelated verdict. They still count, and both may hold."`
@@ -40,7 +43,26 @@ type explainAnswer struct {
 	Next           string           `json:"next,omitempty" jsonschema:"Pass it as after to get more of the lists, and of the claim's body and evidence."`
 	Lab            lab              `json:"lab"`
 
-	copies, unsure bool // see dependence
+	copies, unsure    bool // see dependence
+	concerningPartial bool
+}
+
+// joinedWitnesses is what a group has beyond the finding's own witnesses.
+type joinedWitnesses struct {
+	OtherWitnesses []shownClaim     `json:"other_witnesses"`
+	OwnEvidence    *int             `json:"own_evidence,omitempty"`
+	SharedEvidence []sharedEvidence `json:"shared_evidence,omitempty"`
+	Uncounted      []uncounted      `json:"uncounted,omitempty"`
+}
+
+func joinedWitnessesOf(e client.Explanation, w *window, x extent) *joinedWitnesses {
+	if e.Joined == nil {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(e.Joined.Witnesses), func(t client.Testimony) bool { return t.Subject == e.Finding.Subject })
+	return &joinedWitnesses{
+		showWitnesses(within(w, others, originOf), x), e.Joined.OwnEvidence, showShared(e.Joined.SharedEvidence, w, x), showUncounted(e.Joined.Uncounted, w, x),
+	}
 }
 
 type sharedEvidence struct {
@@ -91,6 +113,9 @@ func (s *server) explain(ctx context.Context, in explainInput) (explainAnswer, e
 		return explainAnswer{}, errMoved
 	}
 	s.shown.add(out.Finding, slices.Concat(out.Witnesses, out.SeenSince, out.Claims)...)
+	if out.Joined != nil {
+		s.shown.add(out.Finding, out.Joined.OtherWitnesses...)
+	}
 	if out.Claim != nil {
 		s.shown.add(out.Finding, *out.Claim)
 	}
@@ -147,6 +172,18 @@ func showPart(c client.Claim, w *window, x extent) shownClaim {
 	return shown
 }
 
+func showShared(all []client.SharedEvidence, w *window, x extent) []sharedEvidence {
+	return showFirst(within(w, all, func(s client.SharedEvidence) string { return evidenceKey(s.Evidence) }), w.size, func(s client.SharedEvidence) sharedEvidence {
+		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence{terminal.Cut(s.URI, x.text), s.SHA256}}
+	})
+}
+
+func showUncounted(all []client.Uncounted, w *window, x extent) []uncounted {
+	return showFirst(within(w, all, func(u client.Uncounted) string { return u.Origin }), w.size, func(u client.Uncounted) uncounted {
+		return uncounted{u.Witness, u.Reason, u.CopyOf, x.cut(statement{Body: terminal.Cut(u.Body, brief.text)})}
+	})
+}
+
 func explainAnswerOf(e client.Explanation, w *window, x extent) explainAnswer {
 	out := explainAnswer{tally: tallyOf(e, x), Standing: e.Standing, OwnEvidence: e.OwnEvidence, Witnesses: showWitnesses(within(w, e.Witnesses, originOf), x)}
 	out.copies, out.unsure = dependence(e)
@@ -155,12 +192,12 @@ func explainAnswerOf(e client.Explanation, w *window, x extent) explainAnswer {
 	if e.Claim != nil {
 		out.Claim, out.ClaimCount = new(showPart(*e.Claim, w, x)), &e.Count
 	}
-	out.SharedEvidence = showFirst(within(w, e.SharedEvidence, func(s client.SharedEvidence) string { return evidenceKey(s.Evidence) }), w.size, func(s client.SharedEvidence) sharedEvidence {
-		return sharedEvidence{first(s.Origins, detailed.claims), s.Withheld, evidence{terminal.Cut(s.URI, x.text), s.SHA256}}
-	})
-	out.Uncounted = showFirst(within(w, e.Uncounted, func(u client.Uncounted) string { return u.Origin }), w.size, func(u client.Uncounted) uncounted {
-		return uncounted{u.Witness, u.Reason, u.CopyOf, x.cut(statement{Body: terminal.Cut(u.Body, brief.text)})}
-	})
+	out.SharedEvidence, out.Uncounted = showShared(e.SharedEvidence, w, x), showUncounted(e.Uncounted, w, x)
+	out.Joined = joinedWitnessesOf(e, w, x)
+	out.Concerning, out.concerningPartial = showFirst(within(w, e.Concerning, idOf), w.size, x.other), e.ConcerningPartial
+	if e.Resolve != nil && w.from.passed == 0 {
+		out.Resolve = new(show(*e.Resolve, x))
+	}
 	out.Changed = showFirst(within(w, e.Changed, func(c client.ChangedVerdict) string { return c.Origin }), w.size, func(c client.ChangedVerdict) changed {
 		return changed{c.Witness, c.Finding, x.cut(statement{Verdict: c.Verdict})}
 	})
@@ -197,6 +234,12 @@ func (a explainAnswer) headline() string {
 	say(len(a.Similar) > 0, "The subject has other spellings, which count apart: see similar.")
 	say(a.GroupTooLarge, "It is not joined, since links connect more than %d subjects.", client.MaxJoined)
 	say(len(a.JoinedRivals) > 0, "The same bug has other verdicts under joined subjects: see joined_rivals.")
+	if a.Joined != nil {
+		say(len(a.Joined.OtherWitnesses) > 0, "The same bug has witnesses under joined subjects: see joined.")
+		say(len(a.Joined.SharedEvidence) > 0, "Some of the joined bug's witnesses gave the same evidence.")
+	}
+	say(len(a.Concerning) > 0, "Other findings are about it, as tested patches are: see concerning.")
+	say(a.concerningPartial, "For all that is about it, call claims with about.")
 	say(len(a.Alike) > 0, "Other findings differ only in a line or a caller: see alike.")
 	say(a.Next != "", "The lists, or the claim's body or evidence, go on: pass next as after.")
 	return strings.Join(text, " ") + a.Lab.warning()

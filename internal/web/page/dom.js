@@ -73,7 +73,7 @@ function patch(old, fresh) {
   for (const { name, value } of fresh.attributes) {
     if (old.getAttribute(name) === value) continue;
     // The page's policy forbids a style that is set as an attribute.
-    if (name === "style" && old instanceof HTMLElement) old.style.cssText = value;
+    if (name === "style" && (old instanceof HTMLElement || old instanceof SVGElement)) old.style.cssText = value;
     else old.setAttribute(name, value);
   }
   patchChildren(old, fresh);

@@ -4,6 +4,8 @@ import { html } from "./dom.js";
 import { grouping, joining } from "./joined.js";
 import { lineageSection } from "./lineage.js";
 import {
+  account,
+  asBug,
   claimLink,
   figure,
   glossary,
@@ -27,27 +29,29 @@ import { regression, witnesses } from "./witnesses.js";
 /** @import { Child } from "./dom.js" */
 
 /** @type {(f: Finding, current: boolean, subject?: Child) => Child} */
-const verdictCard = (f, current, subject) =>
-  html(
+function verdictCard(own, current, subject) {
+  const f = asBug(own);
+  return html(
     "a",
     { class: "card rival", href: route("finding", { id: f.id }), "aria-current": current && "true" },
     html("div", {}, subject, statement(f), resolvedMark(f)),
     html(
       "div",
       { class: "figures" },
-      figure(f.count, "count", true),
+      figure(f.count, f.group ? "joined count" : "count", true),
       figure(f.nodes, f.nodes === 1 ? "node" : "nodes"),
       f.methods > 0 && figure(f.methods, f.methods === 1 ? "method" : "methods"),
       figure(f.claims, f.claims === 1 ? "message" : "messages"),
       figure(f.cited, "cited"),
     ),
   );
+}
 
 const mostCards = 7;
 
 /** A finding beside its rivals. @param {Explanation} e */
 export function verdicts(e) {
-  const all = [e.finding, ...e.rivals].sort((a, b) => b.count - a.count || a.id.localeCompare(b.id));
+  const all = [e.finding, ...e.rivals].sort((a, b) => b.joined_count - a.joined_count || a.id.localeCompare(b.id));
   const shown = all.filter((f, i) => i < mostCards || f === e.finding);
   return [
     html(
@@ -65,13 +69,19 @@ export function verdicts(e) {
   ];
 }
 
-/** Findings on other subjects. @type {(key: string, title: string, others?: Finding[]) => Child} */
-const elsewhere = (key, title, others = []) =>
+/** The other verdicts of a group that have no card yet, one for each. @param {Explanation} e */
+function joinedRivals({ rivals, joined_rivals = [] }) {
+  const shown = new Set(rivals.map((f) => f.group?.oldest));
+  return joined_rivals.filter(({ group }) => !group || (!shown.has(group.oldest) && shown.add(group.oldest)));
+}
+
+/** Findings on other subjects. @type {(key: string, title: string, others?: Finding[], note?: string) => Child} */
+const elsewhere = (key, title, others = [], note = "These count apart.") =>
   others.length > 0 &&
   section(
     key,
     title,
-    ["These count apart.", others.length > mostCards && ` The ${mostCards} highest are shown.`],
+    [note, others.length > mostCards && ` The ${mostCards} highest are shown.`],
     html(
       "div",
       { class: "rivals similar" },
@@ -124,16 +134,17 @@ function messages(f, page, query) {
   );
 }
 
-/** A joined finding goes by its group. @param {Finding} f */
-function resolution(f) {
+/** A joined finding goes by its group. @param {Explanation} e */
+function resolution({ finding: f, resolve }) {
   const [{ resolved_at, resolved_by }, since] = [f.group ?? f, f.joined_open_count];
   return (
     resolved_at &&
     html(
-      "p",
+      "div",
       { class: since > 0 ? "notice" : "muted seen", id: "resolved" },
       `${f.group ? "The joined bug was resolved" : "Resolved"} by ${resolved_by}, ${time(resolved_at)}, `,
       since > 0 ? `but ${plural(since, "agent has", "agents have")} seen it since.` : "and not seen since.",
+      resolve && [" ", claimLink(resolve.id), resolve.body && html("div", {}, account(resolve.body))],
     )
   );
 }
@@ -178,12 +189,18 @@ export async function findingView(api, query) {
     f.first_at &&
       f.last_at &&
       html("p", { class: "muted seen" }, `First seen ${time(f.first_at)}, last seen ${time(f.last_at)}.`),
-    resolution(f),
+    resolution(e),
     copies(f),
     grounds(f),
     joining(e),
     verdicts(e),
-    elsewhere("joined-rivals", "Other verdicts under joined subjects", e.joined_rivals),
+    elsewhere("joined-rivals", "Other verdicts under joined subjects", joinedRivals(e)),
+    elsewhere(
+      "concerning",
+      "Findings about it",
+      e.concerning,
+      e.concerning_partial ? "Such as tested patches. Some may be missing." : "Such as tested patches.",
+    ),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
     regression(e),
     witnesses(e),

@@ -5,6 +5,7 @@ import { claimView } from "./claim.js";
 import { html, svg } from "./dom.js";
 import { findingView } from "./finding.js";
 import {
+  asBug,
   glossary,
   heading,
   mark,
@@ -38,12 +39,9 @@ function bars(count, messages, most) {
   );
 }
 
-/** @type {(f: Finding) => Finding} */
-const withGroupNumbers = (f) => ({ ...f, ...f.group, count: f.joined_count, open_count: f.joined_open_count });
-
 /** It leads with the number that the list is sorted and filtered by. @type {(findings: Finding[], open: boolean, joined: boolean) => Child} */
 function findingTable(own, open, joined) {
-  const findings = joined ? own.map(withGroupNumbers) : own;
+  const findings = joined ? own.map(asBug) : own;
   const by = open ? "open_count" : "count";
   const most = Math.max(8, ...findings.map((f) => f.claims));
   return table(
@@ -136,6 +134,9 @@ function whole(text = "", what) {
   return Number(text);
 }
 
+/** With duplicates apart, the node takes such a finding for open. @param {Finding} f */
+const isClosedWithGroup = (f) => f.group?.resolved_by && f.joined_open_count === 0;
+
 const mostCalls = 20;
 
 /**
@@ -143,9 +144,14 @@ const mostCalls = 20;
  * @type {(api: Reading, query: import("./api.js").Query) => Promise<FindingPage>}
  */
 async function fullPage(api, query) {
-  let page = await api.findings({ ...query, limit: rows });
+  /** @param {import("./api.js").Query} part */
+  const read = async (part) => {
+    const page = await api.findings({ ...query, ...part });
+    return query.open ? { ...page, findings: page.findings.filter((f) => !isClosedWithGroup(f)) } : page;
+  };
+  let page = await read({ limit: rows });
   for (let calls = 1; calls < mostCalls && page.next && page.findings.length < rows; calls++) {
-    const rest = await api.findings({ ...query, after: page.next, limit: rows - page.findings.length });
+    const rest = await read({ after: page.next, limit: rows - page.findings.length });
     page = { ...rest, findings: [...page.findings, ...rest.findings] };
   }
   return page;

@@ -74,11 +74,14 @@ export const fateOf = (c) =>
 /** @param {Fate} c */
 export const marks = (c) => fateOf(c).map(mark);
 
-/** @param {Finding} f */
+/** A finding with its group's numbers, if it has one. @type {(f: Finding) => Finding} */
+export const asBug = (f) => ({ ...f, ...f.group, count: f.joined_count, open_count: f.joined_open_count });
+
+/** A joined finding goes by its group. @param {Finding} f */
 export function resolvedMark(f) {
   const open = f.joined_open_count;
   return (
-    f.resolved_by &&
+    (f.group ?? f).resolved_by &&
     (open > 0 ? mark(`back: ${number(open)} open`) : [" ", html("span", { class: "mark resolved" }, "resolved")])
   );
 }
@@ -88,7 +91,7 @@ export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) +
 
 /** What a finding or claim says of its subject. @param {{verdict: string, body: string, withheld?: boolean, same_as?: string}} s */
 export function statement(s) {
-  if (s.verdict) return html("span", { class: "verdict" }, quoted(s.verdict));
+  if (s.verdict) return html("span", { class: "verdict" }, quoted(s.verdict, 60));
   if (s.same_as) return html("span", { class: "says" }, "same as ", quoted(s.same_as, 140));
   return html("span", { class: "says" }, s.withheld ? withheld() : excerpt(s.body, 140));
 }
@@ -96,8 +99,11 @@ export function statement(s) {
 /** It shows the start of the id, which is enough for the search box. @type {(id: string) => Child} */
 export const claimLink = (id) => html("a", { class: "id", href: route("claim", { id }), title: id }, id.slice(0, 21));
 
-/** @type {(ids?: string[]) => Child} */
-export const claimLinks = (ids) => ids?.map((id) => [claimLink(id), " "]);
+/** @type {(id: string) => Child} */
+const findingLink = (id) => html("a", { class: "id", href: route("finding", { id }), title: id }, id.slice(0, 21));
+
+/** Links to claims, or to the findings that one is about. @type {(ids?: string[]) => Child} */
+export const claimLinks = (ids) => ids?.map((id) => [id.includes("-") ? claimLink(id) : findingLink(id), " "]);
 
 /** An attached file is shown by its name and size, with none of its bytes. @type {(uri: string) => Child} */
 function place(uri) {
