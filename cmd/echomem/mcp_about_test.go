@@ -22,8 +22,8 @@ func TestMCPLeadsFromABorrowedConclusionToAbout(t *testing.T) {
 	if borrowed := bob.call("derive", conclusion, "Count 0", "does not stand", "borrowed", "in `about`"); borrowed["stands"] != false {
 		t.Errorf("derive gave %v", borrowed)
 	}
-	conclusion["parents"], conclusion["about"] = []any{test}, []any{dig(bug, "finding", "finding")}
-	bob.refused("derive", conclusion, "about: a claim's id is needed")
+	conclusion["parents"], conclusion["about"] = []any{test}, []any{"the bug"}
+	bob.refused("derive", conclusion, "about: ", "not a whole id")
 	conclusion["about"] = []any{bug["id"]}
 	own := bob.call("derive", conclusion, "Count 1")["id"]
 	if why := ann.call("explain", object{"id": own}, "Count 1"); dig(why, "claim", "about", 0) != bug["id"] || dig(why, "claim", "stands") != true {

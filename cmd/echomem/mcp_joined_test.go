@@ -1,7 +1,9 @@
 package main
 
-import "slices"
+import (
+	"slices"
 	"testing"
+)
 
 func TestMCPGoesByAJoinedBugsGroup(t *testing.T) {
 	t.Parallel()

@@ -39,7 +39,7 @@ func TestABadAboutIsRefused(t *testing.T) {
 		field   string
 	}{
 		{observe("s", "v"), many, "about"},
-		{observe("s", "v"), []string{own.ID, own.Finding}, "about[1]"},
+		{observe("s", "v"), []string{own.ID, own.Finding[1:]}, "about[1]"},
 		{relay(own.ID), many[:1], "about"},
 		{retract(own.ID), many[:1], "about"},
 	} {

@@ -24,7 +24,11 @@ func (w *world) checkBug(s *Store, o *oracle, f *expectedFinding, e *explain.Exp
 		if own := e.Joined.OwnEvidence; own != nil {
 			w.equal("a group's own evidence", *own, o.ownEvidence(bug.statements, bug.standing))
 		}
-		w.equal("all who said it count, or are said not to", len(witnesses)+len(e.Joined.Uncounted), len(originsOf(setOfClaims(bug.statements))))
+		said := map[string]bool{}
+		for _, m := range bug.statements {
+			said[m.by.Origin] = true
+		}
+		w.equal("all who said it count, or are said not to", len(witnesses)+len(e.Joined.Uncounted), len(said))
 	}
 	if w.equal("only what is resolved has a resolve", e.Resolve != nil, bug.ResolvedBy != ""); e.Resolve != nil {
 		w.equal("the resolve", []any{e.Resolve.Agent, e.Resolve.At}, []any{bug.ResolvedBy, bug.ResolvedAt})
@@ -44,14 +48,6 @@ func (w *world) checkBug(s *Store, o *oracle, f *expectedFinding, e *explain.Exp
 			w.t.Fatalf("the explanation of %s lacks %s, which is about it", f.ID, other.ID)
 		}
 	}
-}
-
-func setOfClaims(claims []*made) claimSet {
-	set := claimSet{}
-	for _, m := range claims {
-		set[m] = true
-	}
-	return set
 }
 
 func TestAGrowingGroupsEvidenceIsComparedAnew(t *testing.T) {

@@ -71,7 +71,7 @@ func TestAJoinedBugHasItsWitnessesRivalsAndPatchesOnOnePage(t *testing.T) {
 	b.atBothWidths("bug")
 	b.visit(findingAddress("patch 1", "fixes-it"))
 	b.click(".witnesses .evidence a")
-	b.expect("h1", "b")
+	b.expect("main h1", "b")
 }
 
 // The browser's console would say that a style was refused.

@@ -35,6 +35,15 @@ class RealNode(unittest.TestCase):
         self.assertEqual((shown.same_as, shown.holds, shown.by[0].body), (other, False, "one stack"))
         self.assertEqual(shown.roster, self.ann.status().roster)
 
+    def test_a_bug_is_explained_with_its_patch_and_resolve(self) -> None:
+        bug = self.ann.observe(self.subject, "crashes").finding or ""
+        patch = self.ann.observe(self.subject + " patch", "fixes-it", about=[bug])
+        self.ann.resolve(bug, "merged")
+        why = self.ann.explain(bug)
+        self.assertEqual(([f.id for f in why.concerning], patch.about), ([patch.finding], (bug,)))
+        self.assertEqual((why.resolve and why.resolve.body, why.joined), ("merged", None))
+        self.assertEqual([c.id for c in self.ann.claims(about=bug)], [patch.id])
+
     def test_an_echo_counts_once_and_a_second_observer_twice(self):
         body, evidence = "a\r\n\0\U0001f600", (Evidence("u"), Evidence(sha256="0" * 64))
         first = self.ann.observe(self.subject, "Bad", body=body, evidence=evidence, confidence=0)
