@@ -90,6 +90,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ### Importers, agents and the page
 
+- [A bug is one thing](design/a-bug-is-one-thing.md)
 - [A pager reports the present](design/a-pager-reports-the-present.md)
 - [The node signs a proof](design/a-signed-proof.md)
 - [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md) (superseded)
