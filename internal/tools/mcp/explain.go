@@ -33,7 +33,7 @@ type explainAnswer struct {
 	SeenSince      []shownClaim     `json:"seen_since,omitempty" jsonschema:"The latest claim of each agent that saw it after it was resolved."`
 	Resolve        *shownClaim      `json:"resolve,omitempty"`
 	Joined         *joinedWitnesses `json:"joined,omitempty"`
-	Concerning     []rival          `json:"concerning,omitempty"`
+	Concerning     []rival          `json:"concerning,omitempty" jsonschema:"Findings about it, such as tested patches."`
 	SharedEvidence []sharedEvidence `json:"shared_evidence"`
 	Uncounted      []uncounted      `json:"uncounted" jsonschema:"Agents that made the statement and do not count."`
 	Changed        []changed        `json:"changed" jsonschema:"Witnesses that have since given the subject an unrelated verdict. They still count, and both may hold."`

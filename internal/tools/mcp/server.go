@@ -51,7 +51,7 @@ type server struct {
 // New returns a server for one client, which speaks as the agent of node's token. Its tools touch only the files beneath a folder, if one is named.
 func New(node *client.Client, version, folder string) *sdk.Server {
 	s := &server{node: node.With(client.RefuseMissing()), files: workspace(folder)}
-	m := sdk.NewServer(&sdk.Implementation{Name: "echomem", Version: version}, &sdk.ServerOptions{Instructions: instructions})
+	m := &toolbox{Server: sdk.NewServer(&sdk.Implementation{Name: "echomem", Version: version}, &sdk.ServerOptions{Instructions: instructions}), said: map[string]bool{}}
 	yes, no := true, false
 	reads := &sdk.ToolAnnotations{ReadOnlyHint: true, OpenWorldHint: &no}
 	writes := &sdk.ToolAnnotations{DestructiveHint: &no, IdempotentHint: true, OpenWorldHint: &no}
@@ -71,7 +71,7 @@ func New(node *client.Client, version, folder string) *sdk.Server {
 	addTool(m, "resolve", resolveDescription, withdraws, s.resolve)
 	addTool(m, "same", sameDescription, writes, s.same)
 	m.AddReceivingMiddleware(tidyCalls, adviseOnMissingEvidence)
-	return m
+	return m.Server
 }
 
 // An answer can say its main point in a few sentences.
@@ -79,9 +79,9 @@ type answer interface{ headline() string }
 
 // addTool gives every result one shape: the headline, then the whole answer as JSON, and that spelt out as the structured content.
 // The SDK is not handed the answer: it would encode it twice more, to check it against a schema made from its own type.
-func addTool[In any, Out answer](m *sdk.Server, name, description string, hints *sdk.ToolAnnotations, handle func(context.Context, In) (Out, error)) {
-	tool := &sdk.Tool{Name: name, Description: description, Annotations: hints, InputSchema: schemaOf[In](), OutputSchema: schemaOf[Out]()}
-	sdk.AddTool(m, tool, func(ctx context.Context, call *sdk.CallToolRequest, in In) (*sdk.CallToolResult, any, error) {
+func addTool[In any, Out answer](m *toolbox, name, description string, hints *sdk.ToolAnnotations, handle func(context.Context, In) (Out, error)) {
+	tool := &sdk.Tool{Name: name, Description: description, Annotations: hints, InputSchema: schemaOf[In](), OutputSchema: m.outline(schemaOf[Out]())}
+	sdk.AddTool(m.Server, tool, func(ctx context.Context, call *sdk.CallToolRequest, in In) (*sdk.CallToolResult, any, error) {
 		if err := refuseAlteredText(call.Params.Arguments); err != nil {
 			return nil, nil, err
 		}
