@@ -106,6 +106,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [The gravest work first](design/the-gravest-work-first.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md) (superseded)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
+- [What MCP costs a model](design/what-mcp-costs-a-model.md)
 
 ### Measuring speed
 
