@@ -49,6 +49,15 @@ class RealNode(unittest.TestCase):
         second = self.bob.observe(f"{project} double-free two", "reported", body=log.format("two", project))
         self.assertEqual([m.id for m in self.bob.similar_to(second.id).matches], [first.finding])
 
+    def test_a_bug_is_explained_with_its_patch_and_resolve(self) -> None:
+        bug = self.ann.observe(self.subject, "crashes").finding or ""
+        patch = self.ann.observe(self.subject + " patch", "fixes-it", about=[bug])
+        self.ann.resolve(bug, "merged")
+        why = self.ann.explain(bug)
+        self.assertEqual(([f.id for f in why.concerning], patch.about), ([patch.finding], (bug,)))
+        self.assertEqual((why.resolve and why.resolve.body, why.joined), ("merged", None))
+        self.assertEqual([c.id for c in self.ann.claims(about=bug)], [patch.id])
+
     def test_an_echo_counts_once_and_a_second_observer_twice(self):
         body, evidence = "a\r\n\0\U0001f600", (Evidence("u"), Evidence(sha256="0" * 64))
         first = self.ann.observe(self.subject, "Bad", body=body, evidence=evidence, confidence=0)
