@@ -163,7 +163,7 @@ func TestMCPStory(t *testing.T) {
 		names = append(names, tool.Name)
 	}
 	slices.Sort(names)
-	if strings.Join(names, " ") != "claims compare derive explain fetch health next observe relay report resolve retract same search" {
+	if strings.Join(names, " ") != "claims compare derive explain fetch health next observe relay report resolve retract same search similar" {
 		t.Fatalf("tools: %v", names)
 	}
 
