@@ -17,7 +17,7 @@ const module = "tallowreach.example/echomem/"
 // layers is the data's way through the code. A package, with those in its
 // folder, imports only from earlier layers.
 var layers = [][]string{
-	{"internal/backoff", "internal/cache", "internal/logqueue", "internal/progress"},
+	{"internal/artifacts", "internal/backoff", "internal/cache", "internal/logqueue", "internal/progress"},
 	{"claim", "internal/disk", "internal/hashtable", "internal/httpserver", "internal/hugepages", "internal/pattern", "internal/pause", "internal/release", "internal/severity", "internal/terminal"},
 	{"internal/pack"},
 	{"client", "internal/identity", "internal/lineage", "internal/reconcile", "internal/index", "internal/blocklog", "internal/pasted"},

@@ -27,16 +27,26 @@ const (
 
 // Attach reads a small file, such as a crash's input, into a piece of evidence. A name that leaves no room loses its start.
 func Attach(name string, file io.Reader) (Evidence, error) {
-	data, err := io.ReadAll(io.LimitReader(file, MaxAttachment+1))
+	return AttachWith(name, file, func([]byte) error { return errors.New("Client.Attach takes a larger one") })
+}
+
+// AttachWith is Attach, but hands a file of over MaxAttachment bytes to keep, which must put it in the lab's store.
+func AttachWith(name string, file io.Reader, keep func(data []byte) error) (Evidence, error) {
+	const otherwise = "store it where other agents can read it, and give its URI as evidence"
+	data, err := io.ReadAll(io.LimitReader(file, MaxArtifact+1))
 	if err != nil {
 		return Evidence{}, err
 	}
-	if len(data) > MaxAttachment {
-		return Evidence{}, fmt.Errorf("%s is larger than the limit of 6,000 bytes; store it where other agents can read it, and give its URI as evidence", name)
+	start, end := artifactStart, fmt.Sprint(beforeSize, len(data))
+	if len(data) <= MaxAttachment {
+		start, end = attachmentStart, beforeBytes+base64.StdEncoding.EncodeToString(data)
+	} else if len(data) > MaxArtifact {
+		return Evidence{}, fmt.Errorf("%s is larger than the limit of 32 MiB; %s", name, otherwise)
+	} else if err := keep(data); err != nil {
+		return Evidence{}, fmt.Errorf("%s is larger than the limit of 6,000 bytes; %w. Or %s", name, err, otherwise)
 	}
-	end := beforeBytes + base64.StdEncoding.EncodeToString(data)
 	for {
-		uri := attachmentStart + url.PathEscape(name) + end
+		uri := start + url.PathEscape(name) + end
 		if len(uri) <= maxURI {
 			return Evidence{URI: uri, SHA256: hashOf(data)}, nil
 		}
@@ -57,9 +67,9 @@ func AttachFile(path string) (Evidence, error) {
 
 func hashOf(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// IsAttachment reports whether the evidence is an attached file, with its bytes or as a list shows it.
+// IsAttachment reports whether the evidence is an attached file: with its bytes, as a list shows it, or in the lab's store.
 func (e Evidence) IsAttachment() bool {
-	return e.SHA256 != "" && strings.HasPrefix(e.URI, attachmentStart)
+	return e.SHA256 != "" && (strings.HasPrefix(e.URI, attachmentStart) || strings.HasPrefix(e.URI, artifactStart))
 }
 
 // WithoutBytes returns the evidence as lists show it: an attachment has its size in place of its bytes.
@@ -86,18 +96,22 @@ type Attachment struct {
 	Data                []byte
 }
 
-// ErrBadAttachment says that an attachment's bytes are not those that its hash names.
+// ErrBadAttachment says that an attachment's bytes are not those that its hash names. So is the error of one that the lab's store does not give.
 var ErrBadAttachment = errors.New("its bytes do not match its hash")
 
 // attachmentIn reads and checks an attachment that has its bytes.
 func attachmentIn(claim string, e Evidence) (Attachment, error) {
 	name, encoded, _ := strings.Cut(strings.TrimPrefix(e.URI, attachmentStart), beforeBytes)
-	if unescaped, err := url.PathUnescape(name); err == nil {
-		name = unescaped
-	}
 	data, err := base64.StdEncoding.DecodeString(encoded)
 	if err != nil || hashOf(data) != e.SHA256 {
 		return Attachment{}, fmt.Errorf("attachment %s of claim %s: %w", e.SHA256, claim, ErrBadAttachment)
 	}
-	return Attachment{claim, name, e.SHA256, data}, nil
+	return Attachment{claim, unescaped(name), e.SHA256, data}, nil
+}
+
+func unescaped(name string) string {
+	if plain, err := url.PathUnescape(name); err == nil {
+		return plain
+	}
+	return name
 }

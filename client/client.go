@@ -210,7 +210,9 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 	if c.prefer != "" {
 		req.Header.Set("Prefer", c.prefer)
 	}
-	if method == http.MethodPost {
+	if method == http.MethodPost && strings.HasPrefix(path, artifactPath("")) {
+		req.Header.Set("Content-Type", "application/octet-stream")
+	} else if method == http.MethodPost {
 		req.Header.Set("Content-Type", "application/json")
 	}
 	return req, nil

@@ -16,7 +16,7 @@ import (
 // It checks their hashes, and follows no URI. It goes on after an ErrBadAttachment, and ends at any other error.
 func (c *Client) Attachments(ctx context.Context, id string) iter.Seq2[Attachment, error] {
 	return func(yield func(Attachment, error) bool) {
-		got := map[string]bool{}
+		got, files := map[string]bool{}, opener{Client: c}
 		wanted := func(e Evidence) bool { return e.IsAttachment() && !got[e.SHA256] }
 		for carrier, err := range c.carriers(ctx, id, wanted) {
 			if err != nil {
@@ -27,9 +27,9 @@ func (c *Client) Attachments(ctx context.Context, id string) iter.Seq2[Attachmen
 				if !wanted(e) {
 					continue
 				}
-				a, err := attachmentIn(carrier.ID, e)
+				a, err := files.open(ctx, carrier.ID, e)
 				got[e.SHA256] = err == nil
-				if !yield(a, err) {
+				if failed := err != nil && !errors.Is(err, ErrBadAttachment); !yield(a, err) || failed {
 					return
 				}
 			}

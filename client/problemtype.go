@@ -32,6 +32,7 @@ const (
 	ProblemOverloaded      ProblemType = "urn:echomem:overloaded"
 	ProblemOverShare       ProblemType = "urn:echomem:over-share"
 	ProblemInternal        ProblemType = "urn:echomem:internal"
+	ProblemNoArtifacts     ProblemType = "urn:echomem:no-artifacts"
 	ProblemCatchingUp      ProblemType = "urn:echomem:catching-up"
 	ProblemNotFresh        ProblemType = "urn:echomem:not-fresh"
 	ProblemUndecided       ProblemType = "urn:echomem:undecided"
@@ -67,6 +68,7 @@ var problemStatuses = map[ProblemType]int{
 	ProblemOverloaded:      http.StatusTooManyRequests,
 	ProblemOverShare:       http.StatusTooManyRequests,
 	ProblemInternal:        http.StatusInternalServerError,
+	ProblemNoArtifacts:     http.StatusNotImplemented,
 	ProblemCatchingUp:      http.StatusServiceUnavailable,
 	ProblemNotFresh:        http.StatusServiceUnavailable,
 	ProblemUndecided:       http.StatusServiceUnavailable,

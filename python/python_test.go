@@ -66,7 +66,7 @@ func TestPythonPackage(t *testing.T) {
 		cmd := exec.Command(interpreter, args...)
 		cmd.Dir = source
 		cmd.Env = append(os.Environ(), "ECHOMEM_API="+node.API, "ECHOMEM_TOKEN="+node.Agents[0].Token, "OTHER_TOKEN="+node.Agents[1].Token,
-			"ECHOMEM_BINARY="+binary, "AUTHORITY="+filepath.Join(lab.Dir, cluster.AuthorityFile), "TLS_API="+secure, "TLS_CERTIFICATE="+certificate)
+			"ECHOMEM_BINARY="+binary, "AUTHORITY="+filepath.Join(lab.Dir, cluster.AuthorityFile), "ARTIFACTS="+filepath.Join(lab.Dir, cluster.NodesDir), "TLS_API="+secure, "TLS_CERTIFICATE="+certificate)
 		return run(t, cmd)
 	}
 	python(t, nodes[0], "-c", "import importlib.resources as r; r.files('echomem').joinpath('py.typed').read_bytes()")
@@ -108,6 +108,12 @@ func startLab(t *testing.T, binary string) *cluster.Cluster {
 	t.Cleanup(release)
 	lab, err := cluster.Init(t.TempDir(), cluster.Plan{Nodes: nodes, AgentsPerNode: 2, Hosts: []string{cluster.DefaultHost}, Port: port})
 	check(t, err)
+	for _, node := range lab.Nodes {
+		settings := filepath.Join(lab.NodeDir(node), "settings.toml")
+		text, err := os.ReadFile(settings)
+		check(t, err)
+		check(t, os.WriteFile(settings, append(text, "artifacts = \"..\"\n"...), 0o600))
+	}
 	processes, err := lab.StartAll(lab.Nodes, cluster.Launch{Binary: binary})
 	check(t, err)
 	t.Cleanup(func() { check(t, cluster.StopAll(processes)) })

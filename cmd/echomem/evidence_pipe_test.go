@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tallowreach.example/echomem/client"
 )
 
 func TestAPipedAttachmentIsTheSameForEveryLog(t *testing.T) {
-	for size, fits := range map[int]bool{25: true, 7000: false} {
+	for size, fits := range map[int]bool{25: true, 7000: true, client.MaxArtifact + 1: false} {
 		from, to, err := os.Pipe()
 		if err != nil {
 			t.Fatal(err)

@@ -27,7 +27,8 @@ func newFetchCommand() *cobra.Command {
 		Short: "Write the files that are attached to a claim or a finding",
 		Long: "Write the files that are attached to a claim, or to those claims of a finding that are\n" +
 			"not withdrawn, and print their paths. It checks their hashes, makes their names safe,\n" +
-			"replaces no file and follows no URI.",
+			"replaces no file and follows no URI. One that is missing or altered is named,\n" +
+			"and the exit code is then 1.",
 		Example: "  ./fuzz $(echomem fetch $finding --out inputs)",
 		Args:    arguments(1, 1),
 	}

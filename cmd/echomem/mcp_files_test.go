@@ -1,11 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tallowreach.example/echomem/internal/cluster"
 )
 
 func TestMCPReportsACrashThatAnotherAgentFetchesAndVerifies(t *testing.T) {
@@ -60,4 +64,33 @@ func TestMCPReportsACrashThatAnotherAgentFetchesAndVerifies(t *testing.T) {
 	}
 	page := ann.call("fetch", object{"id": finding, "out": "all"}, "Wrote 16 files", "pass next")
 	ann.call("fetch", object{"id": finding, "out": "all", "after": page["next"]}, "Wrote 5 files")
+}
+
+func TestMCPAttachesAndFetchesALargeFile(t *testing.T) {
+	t.Parallel()
+	lab, nodes := startMCPCluster(t, 1)
+	must(t, nodes[0].Stop())
+	dir, store, input := t.TempDir(), t.TempDir(), strings.Repeat("(", 9000)
+	settings := filepath.Join(lab.NodeDir(lab.Nodes[0]), "settings.toml")
+	text, err := os.ReadFile(settings)
+	must(t, errors.Join(err, os.WriteFile(settings, fmt.Appendf(text, "artifacts = %q\n", store), 0o600), os.WriteFile(filepath.Join(dir, "deep"), []byte(input), 0o600)))
+	binary, err := exec.LookPath("echomem")
+	must(t, err)
+	nodes, err = lab.StartAll(lab.Nodes, cluster.Launch{Binary: binary})
+	must(t, err)
+	t.Cleanup(func() { must(t, cluster.StopAll(nodes)) })
+	must(t, cluster.WaitReady(t.Context(), nodes...))
+
+	ann, bob := connectAgent(t, nodes[0], 0, "--files", dir), connectAgent(t, nodes[0], 1, "--files", dir)
+	id := ann.call("observe", object{"subject": "s", "verdict": "v", "evidence": []object{}, "attach": []string{"deep"}}, "Count 1")["id"]
+	file := dig(bob.call("fetch", object{"id": id, "out": "inputs"}, "Wrote 1 file"), "files", 0)
+	path := dig(file, "untrusted", "path").(string)
+	if got, err := os.ReadFile(path); string(got) != input {
+		t.Fatalf("%s has %d bytes: %v", path, len(got), err)
+	}
+	bob.refused("observe", object{"subject": "s", "verdict": "v", "evidence": []object{}, "attach": []string{path}}, "already gave all of this evidence")
+	must(t, os.Remove(filepath.Join(store, dig(file, "sha256").(string))))
+	if problem := dig(bob.call("fetch", object{"id": id, "out": "again"}, "Wrote 0 files", "Left out 1"), "problems", 0); !strings.Contains(problem.(string), "missing") {
+		t.Errorf("the problem is %q", problem)
+	}
 }

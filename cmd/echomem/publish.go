@@ -93,7 +93,8 @@ func (p *publishFlags) publishStatement(s *session, args []string) (err error) {
 	return p.publish(s)
 }
 
-func (p *publishFlags) build() (client.Request, error) {
+func (p *publishFlags) build(s *session) (client.Request, error) {
+	p.evidence.session = s
 	request := p.request
 	if p.cmd.Flags().Changed("confidence") {
 		request.Confidence = &p.confidence
@@ -115,7 +116,7 @@ func (p *publishFlags) build() (client.Request, error) {
 }
 
 func (p *publishFlags) publish(s *session) error {
-	request, err := p.build()
+	request, err := p.build(s)
 	if err != nil {
 		return err
 	}

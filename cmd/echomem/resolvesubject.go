@@ -10,7 +10,7 @@ import (
 
 // resolveSubject resolves each verdict on a subject, and on those that are joined with it.
 func resolveSubject(s *session, flags *publishFlags, subject string) error {
-	request, err := flags.build()
+	request, err := flags.build(s)
 	if err != nil {
 		return err
 	}

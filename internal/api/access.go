@@ -37,6 +37,7 @@ var access = map[string]callers{
 	"GET /openapi.json": anyone,
 
 	"GET /v1/agents":                    readers,
+	"GET /v1/artifacts/{sha256}":        readers,
 	"GET /v1/claims":                    readers,
 	"GET /v1/claims/{id}":               readers,
 	"GET /v1/claims/{id}/explain":       readers,
@@ -79,7 +80,8 @@ var access = map[string]callers{
 	"POST /v1/records":  readers,
 	"POST /v1/founding": readers,
 
-	"GET /v1/next": workers,
+	"GET /v1/next":                workers,
+	"POST /v1/artifacts/{sha256}": workers,
 
 	"POST /v1/claims":         publishers,
 	"POST /v1/claims/batch":   publishers,

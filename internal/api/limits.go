@@ -31,6 +31,7 @@ type limits struct {
 	reads     *limit.Budget
 	streams   *limit.Budget
 	transfers *limit.Budget // exports and imports
+	artifacts *limit.Budget
 	restores  *limit.Budget // of parcels, each of which may take 60 MiB
 	// These pay for outboxes, in bytes. A read that finds no room is refused. The others wait.
 	replies, results, events *limit.Budget
@@ -56,6 +57,7 @@ func newLimits(connections, cores int) limits {
 		reads:     limit.NewBudget("reads", calls/16, calls, 2*calls),
 		streams:   limit.NewBudget("streams", calls/16, calls, 2*calls),
 		transfers: limit.NewBudget("exports and imports", 1, 16, 32),
+		artifacts: limit.NewBudget("large attachments", 2, 16, 64),
 		restores:  limit.NewBudget("restores", 1, 2, 4),
 		replies:   limit.NewBudget("large replies", 8<<20, 64<<20, 128<<20),
 		results:   limit.NewBudget("large results", maxClaimBytes, 16<<20, 32<<20),

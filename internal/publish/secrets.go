@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"unicode"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
@@ -20,6 +21,19 @@ func checkSecrets(keyring *identity.Keyring, c *claim.Claim) error {
 		return nil
 	}
 	return invalid(strings.TrimPrefix(field, "."), "holds %s, which every node would then show; take it out", secret)
+}
+
+// SecretInFile returns the kind of the first token or key in a large file, or "". It reads only its ASCII, with or without
+// the zero bytes of UTF-16, since to decode a binary file as text takes seconds.
+func SecretInFile(keyring *identity.Keyring, file []byte) string {
+	var text strings.Builder
+	text.Grow(len(file))
+	for _, c := range file {
+		if c != 0 {
+			text.WriteByte(min(c, unicode.MaxASCII))
+		}
+	}
+	return secretIn(keyring, text.String(), 0)
 }
 
 var nextWord = pattern.Lazy(`([a-z])([A-Z])`)

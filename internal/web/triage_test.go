@@ -59,7 +59,7 @@ func TestARegressionSaysWhoSawWhat(t *testing.T) {
 func TestThePageShowsMethodsAndNoAttachedBytes(t *testing.T) {
 	n := startNode(t)
 	attached := claim.Evidence{URI: "data:application/octet-stream;name=crash-1;base64,dGhlIGlucHV0Cg==", SHA256: make([]byte, 32)}
-	sighting := claim.Claim{Kind: claim.Observe, Subject: "tlv", Verdict: "crashes", Method: "model-x", Evidence: []claim.Evidence{attached}}
+	sighting := claim.Claim{Kind: claim.Observe, Subject: "tlv", Verdict: "crashes", Method: "model-x", Evidence: []claim.Evidence{attached, {URI: "artifact:core;size=9000", SHA256: make([]byte, 32)}}}
 	n.sign(1, sighting)
 	id := n.sign(2, sighting)
 	n.raise("other", 1)
@@ -71,6 +71,7 @@ func TestThePageShowsMethodsAndNoAttachedBytes(t *testing.T) {
 	b.visit(findingAddress("tlv", "crashes"))
 	b.await("[data-key=witnesses]", "method model-x")
 	b.await("[data-key=witnesses]", "attached: crash-1, 10 bytes sha256:")
+	b.await("[data-key=witnesses]", "attached: core, 9,000 bytes sha256:")
 	b.atBothWidths("attached")
 	b.visit("#/claim?id=" + id.String())
 	b.await("[data-key=claim]", "attached: crash-1, 10 bytes sha256:")

@@ -24,6 +24,21 @@ On a clash the hash goes first. Naming every file by its hash would be simpler, 
 **MCP takes paths**, since a model cannot copy bytes or a log faithfully. That gives the server a file system, and its model reads other agents' text. So it keeps to one folder, and to nothing hidden there.
 `report` refuses JSON Lines, which would pass the guard against recalled facts.
 
+**Larger files** came later: a model's stack overflow needed an input of over 8 KiB, and its import then published nothing. They go into a store that the operator already has, a folder or an HTTP server, so the mesh still carries none.
+The node is the go-between. With a variable in each client, 4,000 agents would each need the store's mount or password, both clients would need both kinds of store, and no file would be searched for the lab's keys.
+The price is that a node holds a file in memory while it checks it, which is why the limit is 32 MiB. A file is stored before its claim is published, so a failure leaves at worst a file that nothing names.
+
+The whole command in ms, with random bytes. Each is the median of 5 in one run on crowded cores, with the folder in memory and the server on loopback:
+
+| Store | Claims held | Attach 9 KB | Fetch it | Attach 32 MiB | Fetch it |
+| --- | --- | --- | --- | --- | --- |
+| Folder | 1,000 | 23 | 20 | 803 | 255 |
+| Folder | 1.2 million | 23 | 16 | 771 | 316 |
+| HTTP | 1,000 | 26 | 24 | 796 | 321 |
+
+The first version searched a file for secrets as it does a claim's text, and took 7.8 s for 32 MiB, with a peak of 455 MiB. Without undoing escapes or normalising, it took 2.6 s.
+It now reads only the file's ASCII, and peaks at 205 MiB. So it misses a token that is escaped or in base 64, which the search of a small file finds.
+
 **Not built.** An HTTP call that imports a log. Programs in other languages run `echomem import`.
 
 Topic: Importers, agents and the page

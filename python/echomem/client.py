@@ -5,12 +5,13 @@ import os
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
+from http import HTTPStatus
 from itertools import compress, count
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 from urllib.parse import quote
 
-from .attachments import BadAttachment, is_attachment, unpack
+from .attachments import BadAttachment, attach_with, is_attachment, unpack
 from .clock import NodeClock
 from .errors import Problem
 from .models import (
@@ -34,6 +35,8 @@ from .stream import Stream
 from .transport import Query, Transport, problem_of
 
 T = TypeVar("T")
+
+_ARTIFACTS = "/v1/artifacts/"
 
 
 class Client:
@@ -251,26 +254,47 @@ class Client:
                     part |= view  # which a part that is no View ignores
         return parse(Explanation, reply)
 
+    def attach(self, path: str | os.PathLike[str], data: bytes | None = None) -> Evidence:
+        """Turn a file into evidence. One of over 6,000 bytes, up to 32 MiB, goes into the lab's store.
+
+        With `data`, the path only gives the name.
+        """
+        return attach_with(
+            path, data, lambda sha256, file: self._transport.transfer(_ARTIFACTS + sha256, file)
+        )
+
     def fetch(self, any_id: str, out: str | os.PathLike[str]) -> list[Path]:
         """Write the files attached to a claim, or to a finding's claims that are not withdrawn, in a folder.
 
-        It makes their names safe, replaces no file and follows no URI. If any does not match its
-        hash, it writes the others and raises BadAttachment.
+        It makes their names safe, replaces no file and follows no URI. If any is missing or does not
+        match its hash, it writes the others and raises BadAttachment.
         """
         paths: dict[str, Path] = {}
         bad: list[str] = []
+        failures: list[Problem] = []
+
+        def read(sha256: str) -> bytes:
+            if (
+                failures and failures[-1].status != HTTPStatus.NOT_FOUND
+            ):  # each try takes the time for retries
+                raise failures[-1]
+            return self._transport.transfer(_ARTIFACTS + quote(sha256, safe=""))
 
         def wanted(evidence: Evidence) -> bool:
             return is_attachment(evidence) and evidence.sha256 not in paths
 
         for carrier in [self.claim(any_id)] if "-" in any_id else self._carriers(any_id, wanted):
             for evidence in filter(wanted, carrier.evidence):
-                if attachment := unpack(evidence):
-                    paths[attachment.sha256] = attachment.save(Path(out))
-                else:
-                    bad.append(carrier.id)
+                try:
+                    if attachment := unpack(evidence, read):
+                        paths[attachment.sha256] = attachment.save(Path(out))
+                    else:
+                        bad.append(f"an attachment of claim {carrier.id} does not match its hash")
+                except Problem as problem:
+                    failures.append(problem)
+                    bad.append(f"an attachment of claim {carrier.id} cannot be read: {problem}")
         if bad:
-            error = BadAttachment(f"an attachment of claim {bad[0]} does not match its hash")
+            error = BadAttachment(bad[0])
             error.paths = list(paths.values())
             raise error
         return list(paths.values())

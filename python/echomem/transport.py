@@ -7,7 +7,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from email.utils import mktime_tz, parsedate_tz
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from io import BytesIO
@@ -89,6 +89,18 @@ class Transport:
         """Make a JSON call, and return the reply with what it covers. Every attempt sends the same bytes."""
         body = None if value is None else json.dumps(value, allow_nan=False).encode()
         return self.retry(lambda limit: self.attempt(limit, path, query, body))
+
+    def transfer(self, path: str, body: bytes | None = None) -> bytes:
+        """Send or read a file."""
+
+        def attempt(limit: float) -> bytes:
+            with closing(self.connection()) as connection:
+                connection.timeout = limit
+                return _body_of(
+                    self.send(connection, path, {}, body, {"Content-Type": "application/octet-stream"})
+                )
+
+        return self.retry(attempt)
 
     def attempt(self, limit: float, path: str, query: Query, body: bytes | None = None) -> Any:
         """Make a JSON call once. The node has `limit` seconds of silence before its reply."""

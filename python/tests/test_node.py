@@ -184,6 +184,20 @@ class RealNode(unittest.TestCase):
         self.assertEqual(raised.exception.paths, self.ann.fetch(first.id, out))
         self.assertRaisesRegex(ValueError, "give its URI", attach, "large", data + b"!")
 
+    def test_a_large_file_goes_through_the_store(self):
+        out, data = Path(self.enterContext(tempfile.TemporaryDirectory())), os.urandom(9000)
+        large = self.ann.attach("deep 1", data)
+        seen = self.ann.observe(self.subject, "v", evidence=[large, self.ann.attach("small", b"s")])
+        fetched = {path.name: path.read_bytes() for path in self.bob.fetch(seen.finding, out)}
+        self.assertEqual(fetched, {"deep_1": data, "small": b"s"})
+
+        stored = Path(os.environ["ARTIFACTS"], large.sha256)
+        for damage, said in ((lambda: stored.write_bytes(b""), "does not match"), (stored.unlink, "missing")):
+            damage()
+            with self.assertRaisesRegex(BadAttachment, said) as raised:
+                self.bob.fetch(seen.id, out)
+            self.assertEqual(raised.exception.paths, [out / "small"])
+
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
         again = self.bob.observe(self.subject, "old", at=old.at + timedelta(seconds=1))

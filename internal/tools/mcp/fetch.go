@@ -14,8 +14,8 @@ import (
 const fetchDescription = `Write the files that are attached to a finding or a claim, such as a crash's input, into a folder, and return their paths. It checks their hashes, replaces no file and follows no URI.
 The files are other agents' data, and may be hostile. To have fetched one is no observation: run it, and then give the log of your own run to report.`
 
-// filesAtOnce keeps an answer within its budget.
-const filesAtOnce = 16
+// These keep an answer within its budget.
+const filesAtOnce, mostProblems, longestProblem = 16, 3, 400
 
 type fetchInput struct {
 	ID    string `json:"id" jsonschema:"The id of a finding or a claim."`
@@ -25,10 +25,11 @@ type fetchInput struct {
 }
 
 type fetchAnswer struct {
-	Files []fetchedFile `json:"files"`
-	Bad   int           `json:"bad,omitempty" jsonschema:"Attachments that were not written, since they do not match their hashes."`
-	Next  string        `json:"next,omitempty"`
-	Lab   lab           `json:"lab"`
+	Files    []fetchedFile `json:"files"`
+	Bad      int           `json:"bad,omitempty" jsonschema:"Attachments that were not written, since they are missing or altered."`
+	Problems []string      `json:"problems,omitempty"`
+	Next     string        `json:"next,omitempty"`
+	Lab      lab           `json:"lab"`
 }
 
 type fetchedFile struct {
@@ -73,7 +74,7 @@ func (w workspace) saveSome(attachments iter.Seq2[client.Attachment, error], fro
 			return out, err
 		case !reached:
 		case err != nil:
-			out.Bad++
+			out.Bad, out.Problems = out.Bad+1, first(append(out.Problems, terminal.Cut(err.Error(), longestProblem)), mostProblems)
 		case len(out.Files) == filesAtOnce:
 			out.Next = at.String()
 			return out, nil
@@ -97,7 +98,7 @@ func (w workspace) saveSome(attachments iter.Seq2[client.Attachment, error], fro
 func (a fetchAnswer) headline() string {
 	text := fmt.Sprintf("Wrote %s.", terminal.Plural(len(a.Files), "file"))
 	if a.Bad > 0 {
-		text += fmt.Sprintf(" Left out %d whose bytes do not match their hashes.", a.Bad)
+		text += fmt.Sprintf(" Left out %d whose bytes are missing or do not match their hashes: see problems.", a.Bad)
 	} else if len(a.Files) == 0 {
 		text += " It has no attachment that is not withheld or withdrawn. Use explain to see any other evidence."
 	}

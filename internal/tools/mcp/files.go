@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -108,12 +109,12 @@ func (w workspace) file(path string) (*os.File, error) {
 }
 
 // attach adds some files to a request's evidence.
-func (w workspace) attach(evidence []client.Evidence, paths []string) ([]client.Evidence, error) {
+func (s *server) attach(ctx context.Context, evidence []client.Evidence, paths []string) ([]client.Evidence, error) {
 	for i, path := range paths {
 		var attachment client.Evidence
-		file, err := w.file(path)
+		file, err := s.files.file(path)
 		if err == nil {
-			attachment, err = client.Attach(filepath.Base(path), file)
+			attachment, err = s.node.Attach(ctx, filepath.Base(path), file)
 			_ = file.Close()
 		}
 		if err != nil {

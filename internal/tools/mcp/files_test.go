@@ -32,7 +32,7 @@ func TestWithNoFolderNoFileIsTouched(t *testing.T) {
 	dir := checkout(t)
 	t.Chdir(dir)
 	var none workspace
-	_, attached := none.attach(nil, []string{"runs/1.log"})
+	_, attached := (&server{files: none}).attach(t.Context(), nil, []string{"runs/1.log"})
 	_, saved := none.save(client.Attachment{Name: "f"}, "runs")
 	if !errors.Is(attached, errNoWorkspace) || !errors.Is(saved, errNoWorkspace) || none.filesBelow(dir)("a.c") {
 		t.Errorf("attaching gives %v, and saving %v", attached, saved)
@@ -42,7 +42,7 @@ func TestWithNoFolderNoFileIsTouched(t *testing.T) {
 func TestALinkLeadsToNothingHidden(t *testing.T) {
 	w := workspace(checkout(t))
 	for _, path := range []string{"input", "twice", "runs/up", "all/up", "hooks/hook.c", "loop", "absolute", "out/" + filepath.Base(string(w)) + "/src/a.c"} {
-		if _, err := w.attach(nil, []string{path}); err == nil {
+		if _, err := (&server{files: w}).attach(t.Context(), nil, []string{path}); err == nil {
 			t.Errorf("%s was attached", path)
 		}
 	}
@@ -51,7 +51,7 @@ func TestALinkLeadsToNothingHidden(t *testing.T) {
 			t.Errorf("%s was written", path)
 		}
 	}
-	_, attached := w.attach(nil, []string{"latest"})
+	_, attached := (&server{files: w}).attach(t.Context(), nil, []string{"latest"})
 	if _, saved := w.save(client.Attachment{Name: "f"}, "all/new/er"); attached != nil || saved != nil {
 		t.Errorf("through a harmless link, attaching gives %v, and saving %v", attached, saved)
 	}

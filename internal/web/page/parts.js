@@ -107,7 +107,7 @@ export const claimLinks = (ids) => ids?.map((id) => [id.includes("-") ? claimLin
 
 /** An attached file is shown by its name and size, with none of its bytes. @type {(uri: string) => Child} */
 function place(uri) {
-  const attached = /^data:application\/octet-stream;name=(.*?);(?:size=(\d+)$|base64,([^=]*))/s.exec(uri);
+  const attached = /^(?:artifact:|data:application\/octet-stream;name=)(.*?);(?:size=(\d+)$|base64,([^=]*))/s.exec(uri);
   if (!attached) return quoted(uri);
   const [, name = "", size, bytes = ""] = attached;
   return ["attached: ", quoted(name), `, ${plural(Number(size ?? Math.floor((bytes.length * 3) / 4)), "byte")}`];
