@@ -26,7 +26,7 @@ type Explanation struct {
 	Joined            *JoinedWitnesses `json:"joined,omitempty" doc:"For a finding that is joined: why its group has its joined_count."`
 	Resolve           *Claim           `json:"resolve,omitempty" doc:"For a resolved finding or group, the latest resolve."`
 	Concerning        []Finding        `json:"concerning,omitempty" doc:"For a finding: the others that have a claim about it, its members or its rivals, such as tested patches. Highest count first."`
-	ConcerningPartial bool             `json:"concerning_partial,omitzero" doc:"Those have over 128 claims, and what names only a later one may be missing from concerning. A list of claims by about has all."`
+	ConcerningPartial bool             `json:"concerning_partial,omitzero" doc:"Those have over 128 claims, and what names only one that is not quoted here may be missing from concerning. A list of claims by about has all."`
 	Links             []Link           `json:"links,omitempty" doc:"The links that join its subject's group, and then those of its subject that do not hold yet."`
 	GroupTooLarge     bool             `json:"group_too_large,omitzero" doc:"Links connect more than 256 subjects, so none of them is joined."`
 	Alike             []Finding        `json:"alike,omitempty" doc:"Up to 10 findings with its verdict that are not joined with it, and whose subjects differ only in a line or a caller."`

@@ -12,7 +12,7 @@ import (
 
 // Concern gathers the claims that are about some findings: those that name one in About, or any of its claims.
 type Concern struct {
-	// Partial says that some of the findings' claims were not looked up.
+	// Partial says that some claims were left out.
 	Partial bool
 
 	v *View
@@ -39,17 +39,14 @@ func (c *Concern) Add(id claim.ID, most int) error {
 	})
 }
 
-// AddFinding is Add for a finding, and for its first so many claims. It returns how many of those there were.
-func (c *Concern) AddFinding(id claim.FindingID, mostClaims, mostEach int) (claims int, err error) {
+// AddFinding is Add for a finding, and for each of its claims.
+func (c *Concern) AddFinding(id claim.FindingID, mostEach int) error {
 	finding, found, err := c.v.Index.Find(&id)
 	if err = cmp.Or(err, c.Add(id.AsAbout(), mostEach)); !found || err != nil {
-		return 0, err
+		return err
 	}
+	claims := 0
 	listErr := c.v.Index.EachInFinding(finding, 0, func(r *tally.Row) bool {
-		if claims == mostClaims {
-			c.Partial = true
-			return false
-		}
 		claims++
 		var own claim.ID
 		if own, err = c.v.IDOf(r.Seq); err == nil {
@@ -57,7 +54,7 @@ func (c *Concern) AddFinding(id claim.FindingID, mostClaims, mostEach int) (clai
 		}
 		return err == nil
 	})
-	return claims, cmp.Or(err, listErr)
+	return cmp.Or(err, listErr)
 }
 
 // Seqs returns, in order, the claims that may be about the findings. Holds tells which are.
@@ -87,7 +84,7 @@ func (v *View) concernOf(id claim.FindingID) (*Concern, error) {
 	}
 	c := v.Concern()
 	for i := 0; i < len(members) && err == nil; i++ {
-		_, err = c.AddFinding(members[i], math.MaxInt, math.MaxInt)
+		err = c.AddFinding(members[i], math.MaxInt)
 	}
 	return c, err
 }

@@ -33,6 +33,9 @@ func TestRepliesDoNotDependOnTheOrderOfArrival(t *testing.T) {
 				for i := range ofClaim.Testimony {
 					ofClaim.Testimony[i].AcceptedAt = 0
 				}
+				if ofFinding.Resolve != nil {
+					ofFinding.Resolve.AcceptedAt = 0
+				}
 				replies[i] = append(replies[i], f, witnesses, roots, ofFinding, ofClaim)
 			}
 		}

@@ -12,8 +12,9 @@ A model that triaged with 0.5.0 met one overflow as four rows. A row with a join
 | An id with a clock that no claim reaches, whose hash is the finding's id | Chosen. `about` never had to name a claim that exists, so old nodes take it, and one look-up finds it. |
 
 Claims that name a claim must be found from the finding too. The index lists them by the id that they name, which it need not hold, so that takes a look-up for each claim
-of the bug: about 3 µs. A list by `about` does them all, on each page. An explanation is on the path of every MCP search and publish, so it looks up the findings themselves, their first 128 claims
-and the witnesses that it quotes, and says `concerning_partial` if that was not all. To file such a claim under its finding at ingest would be exact and cheap to read, but would depend on which of the two arrived first.
+of the bug: about 3 µs. A list by `about` does them all, on each page. An explanation is on the path of every MCP search and publish, so it looks up the findings themselves, the witnesses that it quotes,
+and every claim of as many findings as have 128 between them. It says `concerning_partial` if that was not all. The first version took the first 128 claims of a busy finding, which differ between nodes; the times below are its.
+ To file such a claim under its finding at ingest would be exact and cheap to read, but would depend on which of the two arrived first.
 
 ## A group's witnesses
 

@@ -42,4 +42,6 @@ To sort by severity within the old order was not enough. That order puts a findi
 would have waited for every style note. Each level is now searched to its end, lapsed offers included, before the next.
 The five shifts that [that entry](sharing-out-verifications.md) lists, whose findings have one level, make as many verifications as before.
 
+The first version forgot the ratings of dropped claims by subtracting a set of every seq below the store's first. A test whose store starts at 2^48 then took 90 GB. It now goes over the ratings that it holds.
+
 Topic: Importers, agents and the page

@@ -102,18 +102,17 @@ const mostLookedUp, mostConcerning = 128, 1024
 
 // findConcerning fills in Concerning.
 func (e *Explanation) findConcerning(v *query.View, limit int) (err error) {
-	bug := append([]claim.FindingID{e.Finding.ID}, e.Finding.Members()...)
-	for _, rival := range slices.Concat(e.Rivals, e.JoinedRivals) {
-		if rival.Verdict != "" {
-			bug = append(bug, rival.ID)
-		}
-	}
 	concern, listed, room := v.Concern(), map[claim.FindingID]bool{}, mostLookedUp
-	for i := 0; i < len(bug) && err == nil; i++ {
-		if !listed[bug[i]] {
-			var claims int
-			claims, err = concern.AddFinding(bug[i], room, mostConcerning)
-			listed[bug[i]], room = true, room-claims
+	concern.Partial = len(e.Members) < len(e.Finding.Members())
+	for _, f := range slices.Concat([]query.Finding{e.Finding}, e.Members, e.Rivals, e.JoinedRivals) {
+		if isNote := f.Verdict == "" && f.Body != e.Finding.Body; err != nil || listed[f.ID] || isNote {
+			continue
+		}
+		// All of a finding's claims or none, since each node has its own order of them.
+		if listed[f.ID] = true; f.Claims <= room {
+			room, err = room-f.Claims, concern.AddFinding(f.ID, mostConcerning)
+		} else {
+			concern.Partial, err = true, concern.Add(f.ID.AsAbout(), mostConcerning)
 		}
 	}
 	if concern.Partial {

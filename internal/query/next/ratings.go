@@ -45,11 +45,12 @@ func (r *ratings) forgetDropped(v *query.View) {
 	if r.first == v.First() {
 		return
 	}
-	var dropped seqset.Set
 	r.first = v.First()
-	dropped.AddRange(0, r.first)
 	for level := range r.findings {
-		r.findings[level].Subtract(&dropped)
+		set := &r.findings[level]
+		for finding, found := set.Next(0); found && finding < r.first; finding, found = set.Next(finding) {
+			set.Remove(finding)
+		}
 	}
 }
 
