@@ -2,8 +2,10 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/query"
@@ -129,4 +131,22 @@ func TestARememberedCountFallsWhenTheFarHorizonTakesAWitness(t *testing.T) {
 	ingest(t, s, w.relay(2, second))
 	sweep.Horizon = w.now()
 	w.equal("the next", collect(t, s, sweep), outcome{Dropped: 3})
+}
+
+// A node that was refilled has not thinned the link, and must keep the same claims for it.
+func TestALinksWitnessesAreTheSameOnceItIsThinned(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	link := func(by int, run string) *made {
+		return w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: "a", SameAs: "b", Run: run})
+	}
+	s, first, second := w.open(disktest.New()), link(0, "one"), link(1, "two")
+	ingest(t, s, first, second, w.relay(2, first))
+	sweep := sweepTo(w.now(), 0)
+	ingest(t, s, w.observe(2, "a"))
+	w.equal("the cut that takes the relay", collect(t, s, sweep), outcome{Dropped: 1, Kept: 2})
+	must(t, s.Read(func(p tally.Pinned) error {
+		seqs, err := query.New(s).Survey(p).LinkWitnesses(0)
+		w.equal("the witnesses", slices.Sorted(slices.Values(seqs)), []uint64{0, 1})
+		return err
+	}))
 }
