@@ -89,7 +89,7 @@ It now waits for all of it, unless a node has made a cut. The last row had that 
 ## Size
 
 The rules of expiry, with marking, the protocol's part and the API, went from 2,597 lines to 2,132. The store's drop grew from 1,684 to 2,217, to become brief.
-Marking no longer remembers pinned findings from one cut to the next, because a retraction can now change the count of another finding.
+Marking then stopped remembering pinned findings from one cut to the next, because a retraction can change the count of another finding.
 
 That count's list of files was not kept, so we counted again. **Expiry is not smaller: 4,381 lines, against 4,219 at 6bb436f.** Tests are left out.
 
@@ -101,5 +101,19 @@ That count's list of files was not kept, so we counted again. **Expiry is not sm
 Neither column has the lines in mixed files, nor the 145 with which a watch follows a drop. We took out the goroutine that waited for the middle of a commit and the collector's copy of the store's note (3f16e0a), and marking's
 copy of a row and the sieve's second pass over an entry (6b484b1). Fixes added more: policies from stale nodes, the parents of pending claims, and pacing. What is left to remove is either a feature, or a measured gain
 such as the gathered steps ([cheaper-collections.md](cheaper-collections.md)) and the survivors' tree ([brief-drops.md](brief-drops.md)), so we stopped.
+
+## A review of remembered counts
+
+A collector remembers counts, links' witnesses and joined counts again (`retention/answers.go`). A model that had not written it built a node that asks every remembered answer afresh at each snapshot.
+
+| Run | Faults | Result |
+| --- | --- | --- |
+| 120 seeded histories of 30 cuts, beside a twin with a new collector each time | Voids, revocations, retractions under conclusions, late copies, links, returning claims, a changed count, far horizons, abandoned markings | No stale count or joined count. Stale witnesses of links: see below |
+| The same histories under the earlier marking | The same | The same claims stay, but for the history below |
+| 8 labs of three real nodes, one of which restarts every few seconds | Voids, a new key, a revocation, a changed count, pauses; `--total` in four, restores in two | No stale answer. All nodes held the same claims, and again once all had restarted |
+
+`Survey.Evaluate` gives a thinned finding's home too, and a link's witnesses were taken from both evaluations. An abandoned marking thins a link and drops nothing, so the remembered list was then shorter than a new one.
+The fault was older than the memory: in one history the earlier marking kept 110 claims on a store that had thinned, and 109 on a refilled one. Witnesses now come from the finding's own evaluation alone.
+Not tried: a drop that fails on its disk. The next marking then finds another number of dropped claims, or the same claims as before.
 
 Topic: Expiry
