@@ -187,6 +187,7 @@ type wireWithCopy struct {
 	Copy    uint8
 	FixedAt uint64
 	Seen    []byte
+	Named   []byte
 }
 
 type wireEvidence struct {
@@ -248,7 +249,7 @@ func (c *Claim) encode(out *bytes.Buffer) {
 
 // fromVersion7 adds the items of versions 7 and 8 to those of version 6.
 func (c *Claim) fromVersion7(earlier *wireWithKey) any {
-	all := &wireWithCopy{FixedAt: c.FixedAt, Seen: append([]byte{}, c.Seen...)}
+	all := &wireWithCopy{FixedAt: c.FixedAt, Seen: append([]byte{}, c.Seen...), Named: append([]byte{}, c.Named...)}
 	all.wireWithKey, all.Line, all.AfterResolve = *earlier, c.Line.bytes(), c.AfterResolve
 	if earlier.Version == 7 {
 		return &all.wireWithLine

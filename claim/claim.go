@@ -115,8 +115,9 @@ type Claim struct {
 	Copy bool
 	// FixedAt, unless it is 0, is the time of the code that a resolve calls fixed, as BuiltAt is that of the code tested.
 	FixedAt uint64
-	// Seen is the sightings that a resolve closes.
-	Seen Seen
+	// Seen is the dates of the sightings that a resolve closes, and Named the claims themselves.
+	Seen  Seen
+	Named Named
 }
 
 // Reopens returns the latest At that a resolve can have, and leave an observation open. It is 0 if the observation's At decides.

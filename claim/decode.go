@@ -80,7 +80,7 @@ const (
 )
 
 // itemsIn is the number of items in a payload, by its version.
-var itemsIn = [...]uint64{1: 13, 14, 15, 16, 16, 21, 23, 26}
+var itemsIn = [...]uint64{1: 13, 14, 15, 16, 16, 21, 23, 27}
 
 const evidenceItems = 2
 
@@ -150,10 +150,10 @@ func (r *reader) claim(c *Claim, d *Decoder) {
 	if version >= 7 {
 		c.Line, c.AfterResolve = r.digest(), r.head(majorUint, math.MaxUint64)
 	}
-	c.Copy, c.FixedAt, c.Seen = false, 0, ""
+	c.Copy, c.FixedAt, c.Seen, c.Named = false, 0, "", ""
 	if version >= 8 {
 		c.Copy, c.FixedAt = r.head(majorUint, 1) == 1, r.head(majorUint, math.MaxUint64)
-		c.Seen = Seen(r.content(majorBytes))
+		c.Seen, c.Named = Seen(r.content(majorBytes)), Named(r.content(majorBytes))
 	}
 	r.expect(version == c.Version(), "its version is not the lowest that can express it")
 	r.expect(r.at == len(r.payload), "bytes follow its last item")

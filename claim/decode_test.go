@@ -28,6 +28,7 @@ func libraryDecode(payload []byte) (Claim, bool) {
 	copy(c.Key[:], w.Key)
 	copy(c.Line[:], w.Line)
 	c.AfterResolve, c.Copy, c.FixedAt, c.Seen = w.AfterResolve, w.Copy == 1, w.FixedAt, Seen(w.Seen)
+	c.Named = Named(w.Named)
 	var again bytes.Buffer
 	c.encode(&again)
 	return c, bytes.Equal(again.Bytes(), payload) && c.validate() == nil

@@ -142,6 +142,8 @@ func (c *Claim) validateVersion7() error {
 		return fieldErrorf("fixed_at", "must be a time before the year 10000, and only in a resolve")
 	case c.Seen != "" && (c.Kind != Resolve || !c.Seen.isValid()):
 		return fieldErrorf("seen", "must be at most %d spans in order, and only in a resolve", 2*MaxSeenDates)
+	case c.Named != "" && (c.Seen == "" || !c.Named.isValid()):
+		return fieldErrorf("named", "must be a date and at most %d short ids in order, and only beside seen", MaxNamed)
 	}
 	return nil
 }

@@ -48,6 +48,7 @@ func vectorClaims(t testing.TB) []Claim {
 	claims = append(claims, resolve, retract, withRun)
 	imported.Copy, resolve.FixedAt = true, base.At-1
 	resolve.Seen = SeenOf([]Sighting{{TagOf("ann"), base.At - 2}, {TagOf("bob"), base.At - 3}})
+	resolve.Named = NamedOf(base.At-2, []ShortID{resolve.Parents[0].Short(), 7})
 	return append(claims, imported, resolve)
 }
 

@@ -41,7 +41,7 @@ const (
 )
 
 // Those of version 8.
-const itemFixedAt, itemSeen = 24, 25
+const itemFixedAt, itemSeen, itemNamed = 24, 25, 26
 
 // signer makes blocks with an agent's key, from docs/reference/formats.md alone.
 type signer struct {
@@ -66,7 +66,7 @@ func (s signer) payload(changes map[int]any) []byte {
 		items = append(items, "", []byte{}, 0)[:itemDropEvidence+min(version, 4)]
 	}
 	if changes[itemVersion] == 8 {
-		items = append(items, []byte{}, []byte{}, "", "", 0, []byte{}, 0, 0, 0, []byte{})
+		items = append(items, []byte{}, []byte{}, "", "", 0, []byte{}, 0, 0, 0, []byte{}, []byte{})
 	}
 	for i, value := range changes {
 		items[i] = value
@@ -111,6 +111,7 @@ func TestTheWrittenFormatGivesTheSameBlocks(t *testing.T) {
 	same(t, "a resolve", blockOf(map[string]any{"kind": "resolve", "finding": root.Finding, "body": "fixed"}), s.sign(clock+1, s.payload(map[int]any{
 		itemVersion: 8, itemKind: 5, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemBody: "fixed",
 		itemFixedAt: clock, itemSeen: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(origin[:4:4], clock), clock),
+		itemNamed: append(make([]byte, 8), idBytes(t, root.ID)[8:16]...),
 	})))
 }
 

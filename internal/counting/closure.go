@@ -2,7 +2,6 @@ package counting
 
 import (
 	"cmp"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -43,10 +42,9 @@ func Newest(a, b uint64) uint64 {
 type closure struct {
 	// until is the least time that is later than those which go by their dates, and fixed the latest FixedAt.
 	until, fixed uint64
-	dates        map[claim.Sighting]bool
-	spans        map[claim.OriginTag][]claim.Span
-	// byOrigin is set if some of the dates hold for one origin only.
-	byOrigin bool
+	// listed is all their dates, and unnamed those from before their names begin.
+	listed, unnamed dateSet
+	named           map[claim.ShortID]struct{}
 }
 
 // add takes in a resolve.
@@ -55,46 +53,49 @@ func (c *closure) add(resolve *claim.Claim) {
 		c.until = max(c.until, timeOf(resolve.At)|ofCode)
 		return
 	}
-	if c.dates == nil {
-		c.dates, c.spans = map[claim.Sighting]bool{}, map[claim.OriginTag][]claim.Span{}
-	}
 	c.fixed = max(c.fixed, resolve.FixedAt)
+	namedFrom := resolve.Named.From()
 	for span := range resolve.Seen.Spans {
-		if span.From == span.To {
-			c.dates[claim.Sighting{Origin: span.Origin, At: span.From}] = true
-			c.byOrigin = c.byOrigin || span.Origin != claim.AnyOrigin
-			continue
+		if c.listed.add(span); span.From < namedFrom {
+			span.To = min(span.To, namedFrom-1)
+			c.unnamed.add(span)
 		}
-		inside := func(s claim.Span) bool { return span.From <= s.From && s.To <= span.To }
-		c.spans[span.Origin] = append(slices.DeleteFunc(c.spans[span.Origin], inside), span)
+	}
+	if c.named == nil {
+		c.named = map[claim.ShortID]struct{}{}
+	}
+	for id := range resolve.Named.IDs {
+		c.named[id] = struct{}{}
 	}
 }
 
-func (c *closure) lists(origin string, date uint64) bool {
-	if c.dates[claim.Sighting{Origin: claim.AnyOrigin, At: date}] {
-		return true
-	} else if len(c.spans) == 0 && !c.byOrigin {
+// holds reports whether the resolves list a claim itself. Its date is not enough: a new crash can have that of an old one.
+func (c *closure) holds(of *Claim, origin string, shortID func(*Claim) claim.ShortID) bool {
+	if !c.listed.has(origin, of.At) {
 		return false
+	} else if c.unnamed.has(origin, of.At) {
+		return true
 	}
-	tag := claim.TagOf(origin)
-	covers := func(s claim.Span) bool { return s.From <= date && date <= s.To }
-	return c.dates[claim.Sighting{Origin: tag, At: date}] || slices.ContainsFunc(c.spans[tag], covers) || slices.ContainsFunc(c.spans[claim.AnyOrigin], covers)
+	_, named := c.named[shortID(of)]
+	return named
 }
 
-// closes reports whether one of a claim's times is closed.
-func (c *closure) closes(time uint64, of *Claim, origin string) bool {
-	switch {
+// closes reports whether one of a claim's times is closed. A date other than its own is that of a root, or of its run's first claim.
+func (c *closure) closes(time uint64, of *Claim, origin string, shortID func(*Claim) claim.ShortID) bool {
+	switch date := dateOf(time); {
 	case time < c.until:
 		return true
-	case time&ofCode != 0 && dateOf(time) >= c.fixed:
+	case time&ofCode != 0 && date >= c.fixed:
 		return false
 	case time&ofSeveral != 0:
-		return c.lists(origin, of.At)
+		return c.holds(of, origin, shortID)
+	case time&ofCode != 0, date != of.At && c.listed.has(origin, date):
+		return true
 	}
-	return time&ofCode != 0 || c.lists(origin, dateOf(time)) || c.lists(origin, of.At)
+	return c.holds(of, origin, shortID)
 }
 
-func (c *closure) bytes() int { return 32*len(c.dates) + 96*len(c.spans) }
+func (c *closure) bytes() int { return c.listed.bytes() + c.unnamed.bytes() + 24*len(c.named) }
 
 // times yields those of a live claim: of its roots with no run together, and of each other root's act and report.
 func (r *Evaluation) times(i int32, yield func(time uint64)) {
@@ -113,7 +114,7 @@ func (r *Evaluation) openTimes(i int32, by *closure) (open int) {
 	c := &r.claims[i]
 	origin := r.signerTable.Name(c.Enrolment)
 	r.times(i, func(time uint64) {
-		if !by.closes(time, c, origin) {
+		if !by.closes(time, c, origin, r.facts.ShortID) {
 			open++
 		}
 	})
@@ -128,9 +129,9 @@ func (r *Evaluation) closureOf(resolves []int32) (c closure) {
 	return c
 }
 
-// Sightings calls list with the dates that a new resolve needs to close the claims, as far as they are dated up to until.
+// Sightings calls list with the dates that a new resolve needs to close the claims, as far as they are dated up to until, and whose they are.
 // It lists withdrawn ones too, which a void may bring back. It reports whether a live one goes by a built_at, which only the time of a fix closes.
-func (r *Evaluation) Sightings(until uint64, list func(enrolment uint32, date uint64)) (built bool) {
+func (r *Evaluation) Sightings(until uint64, list func(of *Claim, date uint64)) (built bool) {
 	for i := range int32(len(r.states)) {
 		c := &r.claims[i]
 		latest := c.At
@@ -140,13 +141,13 @@ func (r *Evaluation) Sightings(until uint64, list func(enrolment uint32, date ui
 				date, isCode := dateOf(time), time&ofCode != 0
 				built, latest = built || isCode, max(latest, date)
 				if !isCode && date <= until && date != c.At {
-					list(c.Enrolment, date)
+					list(c, date)
 				}
 			})
 		}
 		goesByCode := c.BuiltAt != 0 && c.Run == 0
 		if c.Role == Own && !goesByCode && latest <= until {
-			list(c.Enrolment, c.At)
+			list(c, c.At)
 		}
 	}
 	return built

@@ -55,7 +55,7 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 	held, err := s.Queries.ResolvesDated(s.agent.Name(), finding, c.At)
 	for i := range held {
 		attempt := *c
-		if attempt.FixedAt, attempt.Seen = held[i].FixedAt, held[i].Seen; attempt.ID() == held[i].ID() {
+		if attempt.FixedAt, attempt.Seen, attempt.Named = held[i].FixedAt, held[i].Seen, held[i].Named; attempt.ID() == held[i].ID() {
 			*c = attempt
 			return true, err
 		}
@@ -63,7 +63,7 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 	return false, err
 }
 
-// fillResolve gives a new resolve its FixedAt and its Seen. A date that the agent chose is the fix's, and it closes nothing later.
+// fillResolve gives a new resolve its FixedAt, Seen and Named. A date that the agent chose is the fix's, and it closes nothing later.
 func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome, dated bool) error {
 	until := uint64(math.MaxUint64)
 	if dated {
@@ -80,9 +80,11 @@ func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome
 	}
 	// Its parent may have yet to arrive. A list that is empty would make it a resolve that goes by its date.
 	if parent := c.Parents[0].Clock(); len(held.Dates) == 0 && parent <= until {
-		held.Dates = []claim.Sighting{{At: parent}}
+		held.Dates, held.Named = []claim.Sighting{{At: parent}}, []claim.ShortID{c.Parents[0].Short()}
 	}
-	c.Seen = claim.SeenOf(held.Dates)
+	if c.Seen = claim.SeenOf(held.Dates); c.Seen != "" {
+		c.Named = claim.NamedOf(held.NamedFrom, held.Named)
+	}
 	return nil
 }
 
@@ -91,11 +93,14 @@ func (s *sealer) addBatch(held *query.Sightings, resolve *Outcome, until uint64)
 	sighted := func(o *Outcome) bool {
 		return o.Err == nil && o.kind.States() && slices.Contains(held.Findings, o.finding)
 	}
-	place, later := slices.Index(s.all, resolve), map[uint64]bool{}
+	place, later, unseen := slices.Index(s.all, resolve), map[uint64]bool{}, map[claim.ShortID]bool{}
 	for _, o := range s.all[place+1:] {
-		later[o.at] = later[o.at] || sighted(o)
+		if sighted(o) {
+			later[o.at], unseen[o.ID.Short()] = true, true
+		}
 	}
 	held.Dates = slices.DeleteFunc(held.Dates, func(s claim.Sighting) bool { return later[s.At] })
+	held.Named = slices.DeleteFunc(held.Named, func(id claim.ShortID) bool { return unseen[id] })
 	for _, o := range s.all[:max(place, 0)] {
 		if !sighted(o) {
 			continue
@@ -103,6 +108,7 @@ func (s *sealer) addBatch(held *query.Sightings, resolve *Outcome, until uint64)
 		held.Built = held.Built || o.built
 		if o.at <= until {
 			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(s.agent.Name()), At: o.at})
+			held.Named = append(held.Named, o.ID.Short())
 		}
 	}
 }

@@ -163,7 +163,7 @@ func TestAResolveClosesTheEarlierItemsOfItsBatch(t *testing.T) {
 	}
 }
 
-func TestAResolveOfVeryManySightingsClosesThemAndNoOtherOrigins(t *testing.T) {
+func TestAResolveOfVeryManySightingsClosesThemAndNoOthers(t *testing.T) {
 	withDatingNode(t, func(n *datingNode) {
 		var batch []Draft
 		for i := range claim.MaxSeenDates + 100 {
@@ -174,6 +174,8 @@ func TestAResolveOfVeryManySightingsClosesThemAndNoOtherOrigins(t *testing.T) {
 		n.want("after the resolve", 1, 0)
 		n.say(n.bob, among)
 		n.want("after a sighting that a slow clock dates among the oldest", 2, 1)
+		n.say(n.ann, among)
+		n.want("after one that their own origin dates there", 2, 2)
 	})
 }
 
@@ -187,6 +189,36 @@ func TestACoarseClockHidesNoRegressionAmongAnotherOriginsDates(t *testing.T) {
 				n.say(n.bob, dated(shared, crashes[1]))
 				n.want(fmt.Sprint("after a regression by a slow clock with a tick of ", tick), 2, 1)
 			})
+		}
+	}
+}
+
+func TestAResolveLeavesANewSightingWithTheVeryDateOfAnOldOne(t *testing.T) {
+	said := func(body string) claim.Claim {
+		c := sighting
+		c.Body = body
+		return c
+	}
+	for _, tick := range []time.Duration{time.Second, time.Microsecond} {
+		for _, crashes := range [][2]claim.Claim{{said("old"), said("new")}, {logOf("1"), logOf("2")}} {
+			for _, inOneBatch := range []bool{false, true} {
+				withDatingNode(t, func(n *datingNode) {
+					shared := time.Now().Truncate(tick)
+					fix := asOf(shared, resolveOf(n.say(n.ann, in(-time.Hour, sighting))))
+					steps := []Draft{asOf(shared, crashes[0]), fix, asOf(shared, crashes[1])}
+					if inOneBatch {
+						n.say(n.ann, steps...)
+					} else {
+						n.say(n.ann, steps[0])
+						n.say(n.bob, steps[1])
+						n.want("after the resolve", 1, 0)
+						n.say(n.ann, steps[2])
+					}
+					n.want(fmt.Sprint("after a regression by a clock with a tick of ", tick), 1, 1)
+					n.say(n.bob, in(time.Second, fix.Claim))
+					n.want("after a further resolve", 1, 0)
+				})
+			}
 		}
 	}
 }

@@ -18,7 +18,17 @@ type Sightings struct {
 	Dates    []claim.Sighting
 	// Built says that some claim goes by a built_at, and not by a date.
 	Built bool
+	// Named has each claim that is dated from NamedFrom on. That is 0 unless there are over mostNamed.
+	Named     []claim.ShortID
+	NamedFrom uint64
+
+	latest []datedSeq // those to be named
 }
+
+type datedSeq struct{ at, seq uint64 }
+
+// mostNamed leaves room in a resolve for the earlier items of its batch.
+const mostNamed = claim.MaxNamed * 2 / 3
 
 // SightingsIn returns a finding's, as far as they are dated up to until.
 func (q *Queries) SightingsIn(id claim.FindingID, until uint64) (Sightings, error) {
@@ -35,6 +45,9 @@ func (q *Queries) SightingsIn(id claim.FindingID, until uint64) (Sightings, erro
 		for i := 0; i < len(members) && err == nil; i++ {
 			err = held.add(v, members[i], until)
 		}
+		if err == nil {
+			err = held.name(v)
+		}
 		return held, err
 	})
 }
@@ -50,13 +63,42 @@ func (held *Sightings) add(v *View, finding, until uint64) error {
 	}
 	held.Findings = append(held.Findings, f.ID)
 	return v.eachEvaluation(&s, func(_ *StepCache, r *Evaluation) error {
-		built := r.Sightings(until, func(enrolment uint32, date uint64) {
-			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(v.SignerTable.Name(enrolment)), At: date})
+		built := r.Sightings(until, func(c *counting.Claim, date uint64) {
+			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(v.SignerTable.Name(c.Enrolment)), At: date})
+			if date == c.At && date >= held.NamedFrom {
+				held.latest = append(held.latest, datedSeq{date, c.Seq})
+			}
 		})
 		held.Built = held.Built || built
 		held.thin()
+		if len(held.latest) > 2*mostNamed {
+			held.keepLatest()
+		}
 		return nil
 	})
+}
+
+// keepLatest moves NamedFrom on until at most mostNamed claims are left to name.
+func (held *Sightings) keepLatest() {
+	slices.SortFunc(held.latest, func(a, b datedSeq) int { return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.seq, b.seq)) })
+	if held.latest = slices.Compact(held.latest); len(held.latest) > mostNamed {
+		held.NamedFrom = held.latest[mostNamed].at + 1
+		held.latest = slices.DeleteFunc(held.latest, func(c datedSeq) bool { return c.at < held.NamedFrom })
+	}
+}
+
+// name reads the ids of the latest claims, in the order of the log.
+func (held *Sightings) name(v *View) error {
+	held.keepLatest()
+	slices.SortFunc(held.latest, func(a, b datedSeq) int { return cmp.Compare(a.seq, b.seq) })
+	for _, c := range held.latest {
+		id, err := v.IDOf(c.seq)
+		if err != nil {
+			return err
+		}
+		held.Named = append(held.Named, id.Short())
+	}
+	return nil
 }
 
 // thin leaves out dates that lie within a span of any list that claim.SeenOf makes, so that they do not grow with the finding.

@@ -167,7 +167,7 @@ func (s *twin) reads(t *testing.T) (lines []string) {
 		held, err := s.Queries().SightingsIn(id, claim.MaxAt)
 		must(t, err)
 		lines = append(lines, describe(f), fmt.Sprint(witnesses, version.Earliest, version.Latest, version.ByNode),
-			fmt.Sprint(e.OwnEvidence, e.Uncounted, e.Changed), fmt.Sprint(claim.SeenOf(held.Dates), held.Built))
+			fmt.Sprint(e.OwnEvidence, e.Uncounted, e.Changed), fmt.Sprint(claim.SeenOf(held.Dates), claim.NamedOf(held.NamedFrom, held.Named), held.Built))
 		for _, r := range slices.Concat(e.Testimony, e.SeenSince) {
 			lines = append(lines, fmt.Sprint(r.ID, r.Method))
 		}

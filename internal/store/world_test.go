@@ -254,7 +254,7 @@ func (w *world) grow(n int) []*made {
 	return slices.Clone(w.claims[start:])
 }
 
-// listSightings gives a resolve most of the dates so far, and now and then the time of a fix.
+// listSightings gives a resolve most of the dates and names so far, and now and then the time of a fix.
 func (w *world) listSightings(c *claim.Claim) {
 	rng, held := rand.New(rand.NewPCG(uint64(len(w.claims)), 0)), []claim.Sighting{{At: 2}}
 	for _, m := range w.claims[max(0, len(w.claims)-300):] {
@@ -265,6 +265,13 @@ func (w *world) listSightings(c *claim.Claim) {
 	if c.Seen = claim.SeenOf(held); rng.IntN(2) == 0 {
 		c.FixedAt = pick(rng, w.claims...).At
 	}
+	var names []claim.ShortID
+	for _, m := range w.claims[max(0, len(w.claims)-300):] {
+		if rng.IntN(4) > 0 {
+			names = append(names, m.id.Short())
+		}
+	}
+	c.Named = pick(rng, "", claim.NamedOf(0, names), claim.NamedOf(pick(rng, w.claims...).At, names))
 }
 
 // inVersion6 gives some claims an After, and some what version 6 adds. Runs, reports and keys have names in common.

@@ -10,11 +10,13 @@ import (
 
 // From feature level 5 on, a resolve closes only what its node held. With an `at`, it closes only what is dated up to that,
 // and also any code from before it. It must close what its node surely held. If the audit has its block, it closes just what that lists.
+// A claim's own date is listed for it only if the block names the claim too.
 
 const (
 	listingLevel, listingVersion = 5, 8
 	// mostListed is how many dates a block lists one by one. Older ones are in spans, which the history leaves out.
 	mostListed = 4096
+	nameDigits = 16
 )
 
 func listsSightings(e *history.Event) bool {
@@ -95,6 +97,20 @@ func (r closer) mayListWithin(time span) bool {
 	return i < len(b.Seen) && int(b.Seen[i]) <= time.most
 }
 
+// names reports whether its block, if the audit has that, lets c be closed by its own date.
+func (r closer) names(c *claim) bool {
+	b := r.signing.blocks[r.id]
+	_, hash, _ := strings.Cut(c.id, "-")
+	_, named := slices.BinarySearch(b.Named, hash[:min(len(hash), nameDigits)])
+	return named || c.at < b.NamedFrom
+}
+
+// mayListIt reports whether the resolve can list c's own date for it.
+func (r closer) mayListIt(c *claim) bool {
+	unknown := r.signing.blocks[r.id].Version < listingVersion || c.id == ""
+	return (unknown || r.names(c)) && r.mayListWithin(span{int(c.at), int(c.at)})
+}
+
 // kindsOf reports whether a time in f can be a built_at, and whether it can be an observation's date.
 func (m *model) kindsOf(f *finding, root *claim, time span) (code, date bool) {
 	if root.request.Run == "" {
@@ -110,7 +126,8 @@ func (m *model) kindsOf(f *finding, root *claim, time span) (code, date bool) {
 func (r closer) mayCloseTime(f *finding, c, root *claim, time span) bool {
 	code, date := r.signing.kindsOf(f, root, time)
 	olderCode := code && !r.movable && time.least <= int(r.at)
-	listed := date && (r.mayListWithin(time) || r.mayListWithin(span{int(c.at), int(c.at)}))
+	isOwn := time == span{int(c.at), int(c.at)}
+	listed := date && (!isOwn && r.mayListWithin(time) || r.mayListIt(c))
 	return r.mayGoByDate || olderCode || listed
 }
 
@@ -122,7 +139,7 @@ func (r closer) blockClosesTime(f *finding, c, root *claim, time span, several b
 	if root.request.Run != "" {
 		named = isForAllOrigins(time.most)
 	}
-	listed := r.lists(c.at) || named && time.least == time.most && r.lists(history.Time(time.most))
+	listed := r.lists(c, c.at) || named && time.least == time.most && r.lists(c, history.Time(time.most))
 	return (!code || olderCode) && (!date || listed)
 }
 
@@ -141,7 +158,7 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 		return before && !r.movable
 	case len(times) > 0 && !slices.ContainsFunc(times, func(time span) bool { return !r.mustCloseTime(f, c, time) }):
 		return true
-	case root.request.Run == "" && len(c.roots) == 1 && r.lists(root.at):
+	case root.request.Run == "" && len(c.roots) == 1 && r.lists(c, root.at):
 		return true
 	case !r.mustHaveSeen(c):
 		return false
@@ -151,14 +168,15 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 	return before && c.clock <= r.at
 }
 
-func (r closer) lists(date history.Time) bool {
+// lists reports whether its block lists a date for c.
+func (r closer) lists(c *claim, date history.Time) bool {
 	_, listed := slices.BinarySearch(r.signing.blocks[r.id].Seen, date)
-	return listed
+	return listed && (date != c.at || r.names(c))
 }
 
 // mustHaveSeen goes by the block alone if the node may have lacked the resolve's parent, and so not known its finding.
 func (r closer) mustHaveSeen(c *claim) bool {
-	if r.lists(c.at) {
+	if r.lists(c, c.at) {
 		return true
 	}
 	reached := c.finding == r.finding || slices.Contains(r.reached, c.finding)
@@ -171,7 +189,7 @@ func (r closer) mustCloseTime(f *finding, of *claim, time span) bool {
 		return false
 	}
 	forAll := isForAllOrigins(time.most)
-	if forAll && r.lists(history.Time(time.most)) {
+	if forAll && r.lists(of, history.Time(time.most)) {
 		return true
 	}
 	return slices.ContainsFunc(f.claims, func(c *claim) bool {
@@ -181,7 +199,7 @@ func (r closer) mustCloseTime(f *finding, of *claim, time span) bool {
 		case c.request.BuiltAt != "":
 			return !r.movable && c.tested() <= r.at
 		}
-		return (forAll || c.agent == of.agent) && r.mustHaveSeen(c) && (r.movable || c.clock <= r.at)
+		return (forAll || c.agent == of.agent) && r.mustHaveSeen(c) && (c.at != of.at || r.mustHaveSeen(of)) && (r.movable || c.clock <= r.at)
 	})
 }
 

@@ -180,7 +180,12 @@ class Model:
 
         def is_open(c):
             tags = bytes(4), digest(m.origin(c))[:4]
-            listed = lambda at: any(t in tags and a <= at <= b for r in resolves for t, a, b in r.seen)
+            named_by_any = any(c.id[17:33] in r.named for r in resolves)
+
+            def listed(at):
+                by = [r for r in resolves if at != c.at or named_by_any or at < r.named_from]
+                return any(t in tags and a <= at <= b for r in by for t, a, b in r.seen)
+
             by_date = lambda t: any(t <= (r.at, False) for r in resolves if not r.seen and not r.fixed)
             plain = {tested(r) for r in live[c.id] if not r.run}
             plain = plain - {(0, False)} or plain

@@ -145,6 +145,9 @@ type Block struct {
 	After   Time   `json:"after,omitempty"`
 	// Seen has the first date of each span that a resolve lists.
 	Seen []Time `json:"seen,omitempty"`
+	// Named has, in order, the first 16 hex digits of each hash that a resolve names. A claim from NamedFrom on needs that.
+	Named     []string `json:"named,omitempty"`
+	NamedFrom Time     `json:"named_from,omitempty"`
 }
 
 // Time is microseconds since 1970 on the recorder's clock.

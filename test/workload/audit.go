@@ -239,7 +239,7 @@ func (r *Run) sample(node int) {
 
 // summed reads a block as docs/reference/formats.md says. The version of one that cannot be read is 0.
 func summed(block httpapi.Block) history.Block {
-	const version, after, seen, spanSize = 0, 15, 25, 20
+	const version, after, seen, named, spanSize, nameSize = 0, 15, 25, 26, 20, 8
 	sum := sha256.Sum256(block.Payload)
 	b := history.Block{ID: block.ID, Hash: hex.EncodeToString(sum[:])}
 	var items []cbor.RawMessage
@@ -255,6 +255,13 @@ func summed(block httpapi.Block) history.Block {
 			b.Seen = append(b.Seen, history.Time(binary.BigEndian.Uint64(spans[4:])))
 		}
 		slices.Sort(b.Seen)
+	}
+	var names []byte
+	if len(items) > named && cbor.Unmarshal(items[named], &names) == nil && len(names) >= nameSize {
+		b.NamedFrom = history.Time(binary.BigEndian.Uint64(names))
+		for name := range slices.Chunk(names[nameSize:], nameSize) {
+			b.Named = append(b.Named, hex.EncodeToString(name))
+		}
 	}
 	return b
 }
