@@ -2,6 +2,7 @@ package claim
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -26,24 +27,43 @@ func upperCaseIDs(subject string) string {
 	})
 }
 
-// FormerSpelling returns the other spelling that stored claims may have for a subject, or "" if there is
-// none. Release 0.2.0 signed an id in lower case as it was, if the character before it was not ASCII.
-func FormerSpelling(subject string) string {
+// FormerSpellings returns the other spellings that stored claims may have for a subject, with that in lower case first.
+// Release 0.2.0 signed an id in the case that it was given, if the character before it was not ASCII, as in png：Cve-2031-0042.
+// Several such ids have one case between them, or those that they have in the subject.
+func FormerSpellings(subject string) (spellings []string) {
 	if isASCII(subject) || !utf8.ValidString(subject) {
-		return ""
+		return nil
 	}
-	subject = NormalSubject(subject)
-	former := catalogueID.ReplaceAllStringFunc(subject, func(match string) string {
-		id := len(match) - len("cve-1")
-		if match[0] >= utf8.RuneSelf {
-			return match[:id] + strings.ToLower(match[id:])
+	given, normal := plain(subject), NormalSubject(subject)
+	add := func(respell func(id string) string) {
+		former := catalogueID.ReplaceAllStringFunc(given, func(match string) string {
+			id := len(match) - len("cve-1")
+			if match[0] >= utf8.RuneSelf {
+				return match[:id] + respell(match[id:])
+			}
+			return match[:id] + strings.ToUpper(match[id:])
+		})
+		if former != normal && !slices.Contains(spellings, former) {
+			spellings = append(spellings, former)
 		}
-		return match
-	})
-	if former == subject {
-		return ""
 	}
-	return former
+	if add(strings.ToLower); spellings == nil {
+		return nil
+	}
+	add(func(id string) string { return id })
+	const letters = len("cve")
+	for capitals := range 1 << letters {
+		add(func(id string) string {
+			mixed := []byte(strings.ToLower(id))
+			for i := range letters {
+				if capitals>>i&1 == 1 {
+					mixed[i] -= 'a' - 'A'
+				}
+			}
+			return string(mixed)
+		})
+	}
+	return spellings
 }
 
 // NormalVerdict returns a verdict as it is signed: spelt as a subject is, but all in lower case.

@@ -40,3 +40,29 @@ func TestAFindingWithALowerCaseIDAfterAWideMarkIsJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestAFindingWithAnIDInMixedCaseAfterAWideMarkIsJoinedFromLevel5(t *testing.T) {
+	withNodeAtLevel4(t, func(n *datingNode) {
+		for _, subject := range []string{"png：Cve-2031-0042", "gif：cVe-1，CWe-2", "bmp：Cve-1"} {
+			c := claim.Claim{Kind: claim.Observe, Lab: n.Registry.Lab(), Enrolment: n.bob.Enrolment(), At: 1, Subject: subject, Verdict: "bad"}
+			block, _, err := claim.SealAsSpelt(c, n.bob.Key)
+			if _, ingestErr := n.Store.Ingest([]claim.Block{block}, store.IngestOptions{}); err != nil || ingestErr != nil {
+				t.Fatal(err, ingestErr)
+			}
+		}
+		want := func(sent, signed string) {
+			t.Helper()
+			got, err := n.Queries.Claim(n.say(n.ann, in(0, claim.Claim{Kind: claim.Observe, Subject: sent, Verdict: "bad"})))
+			if err != nil || got.Subject != signed {
+				t.Errorf("%q is signed as %q: %v", sent, got.Subject, err)
+			}
+		}
+		want("bmp：Cve-1", "bmp：CVE-1") // as a node of 0.5.0 signs it
+		n.raiseLevel(Version8Level)
+		want("bmp：Cve-1", "bmp：CVE-1") // where the witnesses since 0.2.0 are
+		want("png：Cve-2031-0042", "png：Cve-2031-0042")
+		want("png：CVE-2031-0042", "png：Cve-2031-0042")
+		want("gif：cVe-1，CWe-2 ", "gif：cVe-1，CWe-2")
+		want("tga：Cve-1", "tga：CVE-1")
+	})
+}

@@ -35,7 +35,10 @@ func (s *server) guard(ctx context.Context, request client.Request) error {
 		return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
 	}
 	source, err := s.copiedFrom(ctx, finding, request.Evidence)
-	if former := claim.FormerSpelling(request.Subject); former != "" && source == "" && err == nil { // whose finding the node would join
+	for _, former := range claim.FormerSpellings(request.Subject) { // whose finding the node may join
+		if source != "" || err != nil {
+			break
+		}
 		source, err = s.copiedFrom(ctx, claim.FindingOf(former, request.Verdict, request.Body).String(), request.Evidence)
 	}
 	if err != nil || source == "" {

@@ -12,7 +12,13 @@ import (
 )
 
 func TestTheGuardLooksInTheFindingOfAFormerSpelling(t *testing.T) {
-	former := "/v1/findings/" + claim.FindingOf("png：cve-2031-0042", "bad", "").String()
+	for _, spelling := range []string{"png：cve-2031-0042", "png：Cve-2031-0042"} {
+		wantGuardedIn(t, spelling)
+	}
+}
+
+func wantGuardedIn(t *testing.T, spelling string) {
+	former := "/v1/findings/" + claim.FindingOf(spelling, "bad", "").String()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case former + "/evidence":
