@@ -168,6 +168,64 @@ func TestFromNowPagesWhatIsConfirmedWhileItWaitsForItsNode(t *testing.T) {
 	}
 }
 
+func TestFromNowGoesByWhenItsNodeAcceptedClaimsAndNotByTheirDates(t *testing.T) {
+	backdated := func(subject, verdict string) client.Request {
+		return dated(observe(subject, verdict), time.Now().Add(-time.Hour))
+	}
+	for name, c := range map[string]struct {
+		condition     client.Condition
+		plain, joined bool
+		want          string
+	}{
+		"alone":            {want: "+grows"},
+		"joined":           {joined: true, want: "+grows"},
+		"with no file":     {plain: true, want: "+grows"},
+		"with a condition": {condition: client.Condition{Verdict: "bad", Count: 1}, want: "+judged +grows"},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/restarts=", restarts), func(t *testing.T) {
+				withPagedNode(t, client.Threshold{Verdict: "exploitable", MinCount: 2, Open: true, Joined: c.joined, FromNow: true}, func(n *pagedNode) {
+					n.condition = c.condition
+					n.see("old", 0, 1)
+					n.see("judged", 0, 1)
+					n.see("grows", 0)
+					n.say(0, observe("old", "bad"))
+					n.say(0, observe("grows", "bad"))
+					n.unseen(func() {
+						if c.plain {
+							n.startPlainWatch()
+						} else {
+							n.startPager()
+						}
+						time.Sleep(2 * time.Second)
+						n.say(1, backdated("grows", "exploitable"))
+						n.say(0, backdated("judged", "bad"))
+						n.say(2, backdated("old", "exploitable"))
+						if restarts {
+							n.restart()
+						}
+					})
+					n.want(c.want)
+				})
+			})
+		}
+	}
+}
+
+func TestFromNowPagesARegressionThatComesWhileItWaitsForItsNode(t *testing.T) {
+	withPagedNode(t, client.Threshold{MinCount: 1, Open: true, FromNow: true}, func(n *pagedNode) {
+		n.raiseLevel()
+		back := n.see("back", 0)
+		n.unseen(func() {
+			n.startPager()
+			time.Sleep(2 * time.Second)
+			n.say(0, resolve(back.ID))
+			n.say(0, dated(observe("back", "exploitable"), time.Now().Add(-time.Hour)))
+		})
+		n.want("-back +back")
+	})
+}
+
 func TestFromNowGoesByNoDateIfItsNodeAnswers(t *testing.T) {
 	withPagedNode(t, client.Threshold{MinCount: 1, FromNow: true}, func(n *pagedNode) {
 		n.say(0, dated(observe("bug", "exploitable"), time.Now().Add(time.Minute)))
