@@ -139,7 +139,7 @@ func TestFromNowPagesWhatIsConfirmedWhileItWaitsForItsNode(t *testing.T) {
 	}{
 		"alone":            {want: "+grows"},
 		"with a restart":   {restarts: true, want: "+grows"},
-		"with no file":     {plain: true, want: "skipping +grows"},
+		"with no file":     {plain: true, want: "+grows"},
 		"with a condition": {condition: client.Condition{Verdict: "bad", Count: 1}, restarts: true, want: "+judged +grows"},
 	} {
 		t.Run(name, func(t *testing.T) {
