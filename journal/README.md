@@ -47,6 +47,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 ### Counting
 
 - [A resolve lists what it closes](design/a-resolve-lists-what-it-closes.md)
+- [A resolve names its claims](design/a-resolve-names-its-claims.md)
 - [The time of the code under test](design/built-at.md)
 - [Conclusions that rest on their roots](design/conclusions-rest-on-roots.md)
 - [Counting methods](design/counting-methods.md)
@@ -1373,6 +1374,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [7116. A new disk on a narrow line stores next to nothing for minutes (open)](bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md)
 - [8350. Slow jobs still make more pulls (open)](bugs/8350-slow-jobs-still-make-more-pulls.md)
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
+- [8501. `--from now` went by dates while its node was down](bugs/8501-from-now-went-by-dates.md)
 - [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
 - [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)

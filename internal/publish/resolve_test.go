@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func builtAt(at time.Time) claim.Claim {
@@ -221,4 +222,21 @@ func TestAResolveLeavesANewSightingWithTheVeryDateOfAnOldOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAResolveClosesMoreSightingsThanItCanName(t *testing.T) {
+	lengthy.Test(t)
+	withDatingNode(t, func(n *datingNode) {
+		var batch []Draft
+		for i := range claim.MaxNamed + 100 { // three to a date, so that the names end within one
+			batch = append(batch, in(time.Duration(i/3)*time.Second-10*time.Hour, logOf(fmt.Sprint(i))))
+		}
+		among := batch[len(batch)/2]
+		fresh := logOf("new")
+		among.Run, among.Report, among.Key = fresh.Run, fresh.Report, fresh.Key
+		n.say(n.bob, in(0, resolveOf(n.say(n.ann, batch...))))
+		n.want("after the resolve", 1, 0)
+		n.say(n.ann, among)
+		n.want("after a sighting with the date of a named one", 1, 1)
+	})
 }

@@ -22,6 +22,20 @@ It now answers that record in the same change that brings it.
 
 Tests: `TestANodeEntersAZoneOnlyOnceAnotherHasItsClaims`, which got 404 for its 201s before the fix, and `TestANodeThatStartsFromItsBundleIsNeverSeenInItsOldZone`.
 
+## A move in a lab with no zones
+
+We asked whether a move can lose a 201 there. By reading, it cannot by itself: the second copy is on another host when the 201 is given, and the disk travels with its folder.
+Two of five real nodes were cut off, and gave 100 201s. One of them then moved to a new address beside the other three. Each row is one run.
+
+| Then | Lost |
+| --- | --- |
+| The other's disk is wiped, after a clean stop of the mover | 0 |
+| The same, after a kill | 0 |
+| The mover's disk is wiped, and the cut heals | 0 |
+| Both are wiped | 100 |
+
+The last is two disks, which such a lab does not promise to outlast. A move to the very host of the other copy starts no handover, as a change of zone does, so that host then has both disks. That was read, and not run.
+
 ## Two attempts at the rest
 
 We built two rules that ask for a third copy, and simulated six nodes in three zones. The mover and zone C were cut off together, took 100 publishes on one node, and were destroyed.

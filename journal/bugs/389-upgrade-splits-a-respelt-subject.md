@@ -16,4 +16,9 @@ MCP's agents, whose subjects are respelt before they are sent, from the rest.
 
 **Cost.** Each subject is scanned once more for a byte that is not ASCII. One with such an id takes a lookup.
 
-**What is left.** A node that is still filling from empty signs the new spelling, and so does any for an old finding in mixed case, such as `Cve-`. `explain` lists the other as similar.
+**Mixed case.** The first fix missed an old finding under `Cve-`. A node now tries the id as it was sent, and the seven cases of its three letters, since MCP respells a subject before it sends it.
+Our first thought was to try them all at once, on upgrading. That would make two new splits. A node of 0.5.0 in the same lab signs `CVE-`, so the mixed cases wait for level 5.
+And a lab that has run since 0.3.0 may have its recent witnesses under `CVE-`, so a finding in that spelling comes first. Such a subject costs up to nine lookups, and the importer and MCP's guard ask about as many findings.
+The test is `TestAFindingWithAnIDInMixedCaseAfterAWideMarkIsJoinedFromLevel5`.
+
+**What is left.** Findings that have been split already stay two, until `same` joins them. A node that is still filling from empty signs the new spelling. Two ids in different mixed cases are met only as they were first typed. `explain` lists the other finding as similar.

@@ -12,7 +12,7 @@ A model found these on real processes, while testing [the pager that reports the
 For 8500, two simpler rules were considered and not built: to page when any remembered sighting is closed, or when too few of them are open. Both page for a bug that never fell, since the pager does not remember the witnesses that came after its report.
 
 8501 goes by dates, so it has two errors left. An old bug that is seen again during the outage is paged once. One that is confirmed during the outage only by claims dated before the start is skipped.
-To go by when the node accepted them would end the second, but needs a question about the past, which the design removed.
+To go by when the node accepted them would end the second, but needs a question about the past, which the design removed. [It now does](8501-from-now-went-by-dates.md).
 
 ## What held
 

@@ -24,7 +24,9 @@ Dates in whole milliseconds are now listed for their origin. To list all so woul
 That node answers with spans, and neither ids nor doubts. The command took it for nothing to do, and exited with 0. It now exits with 1.
 Below level 5 a new node cannot name claims either, but says so, and nothing is lost by waiting.
 
-## 8653. An origin's own dates (open)
+## 8653. An origin's own dates (fixed in part)
+
+[A resolve now names its claims](../design/a-resolve-names-its-claims.md), which leaves 8653b.
 
 After 18,000 sightings in a few seconds and a resolve, a new one that its origin dated 3 s back was closed: it lay in that origin's span. So is one with the very date of a listed one,
 as in a batch with one `default_at`. By reading, so is a pipe's second crash within 5 s of its first, if a resolve has listed the first and has yet to reach the pipe's node.

@@ -8,9 +8,8 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
-| Wrong answer | [8653](../bugs/8650-resolves-across-an-upgrade-and-equal-dates.md) | Past 4,096 dates in a finding, a resolve hides a regression that an agent's own clock dates among its older sightings. With fewer, it hides one that has the very date of a listed one. | [8653](../../test/open/8653-a-resolve-hides-a-regression-among-its-origins-own-dates.py) |
-| Wrong answer | 8501 | A new `watch --from now` whose node is down at its first start skips a bug that only backdated claims confirm meanwhile. | None |
-| Wrong answer | [389](../bugs/389-upgrade-splits-a-respelt-subject.md) | A finding that 0.2.0 stored with an id in mixed case after a wide mark, as in `png：Cve-2031-0042`, is not met by the same subject today. `explain` lists it as similar. | None |
+| Wrong answer | [8653b](../design/a-resolve-names-its-claims.md) | A resolve names its finding's latest 32,768 claims. It hides a regression that an agent's own clock dates among the older ones, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
+| Wrong answer | [8501b](../bugs/8501-from-now-went-by-dates.md) | A new `watch --from now` skips a bug that only backdated claims confirm before its node has filled an empty disk. | [8501b](../../test/open/8501b-a-pager-from-now-skips-backdated-news-on-an-empty-disk.py) |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
