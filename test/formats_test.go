@@ -105,13 +105,13 @@ func TestTheWrittenFormatGivesTheSameBlocks(t *testing.T) {
 		same(t, "the reply", a.try(http.MethodPost, "/v1/claims", request, &published).Code, http.StatusCreated)
 		return get[httpapi.Block](a, "/v1/claims/"+published.ID+"/block")
 	}
-	same(t, "one about another", blockOf(map[string]any{"kind": "observe", "subject": "libfoo", "verdict": "exploitable", "about": []string{root.ID}}),
-		s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: idBytes(t, root.ID)})))
+	about := blockOf(map[string]any{"kind": "observe", "subject": "libfoo", "verdict": "exploitable", "about": []string{root.ID}})
+	same(t, "one about another", about, s.sign(clock, s.payload(map[int]any{itemVersion: 3, itemAbout: idBytes(t, root.ID)})))
 	origin := sha256.Sum256([]byte(a.name)) // a date in whole milliseconds is listed for its own origin
 	same(t, "a resolve", blockOf(map[string]any{"kind": "resolve", "finding": root.Finding, "body": "fixed"}), s.sign(clock+1, s.payload(map[int]any{
 		itemVersion: 8, itemKind: 5, itemParents: idBytes(t, root.ID), itemSubject: "", itemVerdict: "", itemBody: "fixed",
 		itemFixedAt: clock, itemSeen: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(origin[:4:4], clock), clock),
-		itemNamed: append(make([]byte, 8), idBytes(t, root.ID)[8:16]...),
+		itemNamed: slices.Concat(make([]byte, 8), idBytes(t, min(root.ID, about.ID))[8:16], idBytes(t, max(root.ID, about.ID))[8:16]),
 	})))
 }
 

@@ -40,7 +40,7 @@ func (s *sealer) listSightings(p *Outcome, r *Draft) error {
 	return err
 }
 
-// listed returns a resolve with its FixedAt and its Seen.
+// listed returns a resolve with its FixedAt, Seen and Named.
 func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	c, _, err := claim.Decode(p.block.Payload)
 	if err != nil {
