@@ -22,3 +22,5 @@ And a lab that has run since 0.3.0 may have its recent witnesses under `CVE-`, s
 The test is `TestAFindingWithAnIDInMixedCaseAfterAWideMarkIsJoinedFromLevel5`.
 
 **What is left.** Findings that have been split already stay two, until `same` joins them. A node that is still filling from empty signs the new spelling. Two ids in different mixed cases are met only as they were first typed. `explain` lists the other finding as similar.
+
+Topic: Counting

@@ -22,3 +22,5 @@ That rule has to stay, for the case below.
 
 A node that returns with an empty disk gets old and new claims alike in its first fill. The watch then begins at the end of that fill, and only dates tell what is new.
 On three real nodes, the backdated bug was paged when the node kept its disk, and skipped when it did not (one run each). Only the other nodes know when they had what.
+
+Topic: Watches and the pager

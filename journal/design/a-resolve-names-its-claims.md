@@ -56,3 +56,5 @@ There is one new needless reopening: a late copy with the very date of its origi
   The root itself stays open in its own finding. To name roots would take a walk for each conclusion, which is quadratic in a chain. To drop inherited dates would reopen a bug at each import of an old log.
 
 The store's oracle, the model of `test/counts` and the history checker were taught the rule.
+`TestHeal/tree` failed one run of four, at 1.67 times the missing bytes, with no promise broken. Its six cores were also running the linter and other tests, which is [K43](../bugs/K43-a-starved-heal-receives-too-many-bytes.md).
+Names do not compress, so we compared two more pairs on eleven cores: 1.16 and 1.25 with names, and 1.15 and 1.20 without.
