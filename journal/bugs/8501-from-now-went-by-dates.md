@@ -23,4 +23,10 @@ That rule has to stay, for the case below.
 A node that returns with an empty disk gets old and new claims alike in its first fill. The watch then begins at the end of that fill, and only dates tell what is new.
 On three real nodes, the backdated bug was paged when the node kept its disk, and skipped when it did not (one run each). Only the other nodes know when they had what.
 
+## Review
+
+A model that had not written it started a pager for a stopped node of three, and then had a void, a drop or a restore of either of two exports come before its first answer.
+It tried each plain, with `--joined --open` and with `--if`. Each paged the two backdated bugs and no old one, except with `--if` after the drop, which had taken their lone verdicts.
+The test that no longer expects "skipping" wants the same page as before.
+
 Topic: Watches and the pager

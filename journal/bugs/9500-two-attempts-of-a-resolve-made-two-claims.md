@@ -23,4 +23,9 @@ A lock for each agent would also do for the first, but would be held from sealin
 
 A batch can hold a derivation that will be pending, and a resolve that names it, if the caller works out the id. The first attempt lists the finding's sightings, and a retry only the parent. That is a second claim, which closes nothing more.
 
+## Review
+
+A model that had not written it paused one node of three 24 times, for 0.2 or 6 s more than it took to queue ten attempts of a resolve while peers added 300 sightings. Forty more attempts came as it woke.
+They were single and in batches, by parent and by finding, with `at`, and with a parent that had yet to arrive. Each time all had one id, and one claim was stored.
+
 Topic: Counting

@@ -58,3 +58,20 @@ There is one new needless reopening: a late copy with the very date of its origi
 The store's oracle, the model of `test/counts` and the history checker were taught the rule.
 `TestHeal/tree` failed one run of four, at 1.67 times the missing bytes, with no promise broken. Its six cores were also running the linter and other tests, which is [K43](../bugs/K43-a-starved-heal-receives-too-many-bytes.md).
 Names do not compress, so we compared two more pairs on eleven cores: 1.16 and 1.25 with names, and 1.15 and 1.20 without.
+
+## Review
+
+A model that had not written it tried it on real nodes, and found no wrong answer. Each row is one run.
+
+| Trial | Result |
+| --- | --- |
+| 120 random histories on three nodes, with three dates between them, in joined findings with conclusions, copies and retractions | Each resolve closed all, and each new sighting with an old date reopened. |
+| A resolve of 408 KiB, with a full body and 33,759 names | It passed a batch and its retry, a pull, a refill, an export, a proof, a backup and a drop. One nearly as large passed the pending pool with a restart, and a restore. |
+| A lab of 0.5.0, upgraded node by node and finalized | All nodes agreed at each step, and earlier resolves kept their ids when sent again. |
+| A watch that replays 13,418 claims, 385 resolves among them, twice each | A joined one took 4.7 and 4.2 s of CPU, and 5.2 and 3.9 with the names ignored. |
+| The checker's labs of heals, zones, availability and expiry through crashes, and eight planted bugs | Passed, and all were caught. |
+
+The checker's load seldom has equal dates, so it shows that names close what they should, and says little of what they leave open.
+
+`none-in-many-falls` failed once, at a load of 110 on 32 cores. A joined watch was 37 s behind, with pauses of up to 6 s, and the audit takes 1.5 s of silence for the end.
+It had read 535 events, and a replay of that node's store gave all 551. The audit still goes by that silence.

@@ -27,7 +27,8 @@ The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 | | `TestAPolicyRescuesALabWhoseDisksAreAllFull` | It failed in 3 runs of 30, each with a 507 just after the drop. It waited for one node's drop, and a node takes its room back after that. | It waits until each node's status says that it has room, and then still wants the first publish to succeed. |
 | | `TestExpiryThroughAllFaults` | CI's output was not kept. On 22 shared cores it failed again, since a cut of 400,000 pinned claims took up to 47 s. | |
 
-The changes to tests from 98aabb0 on have had no independent review.
+The changes to tests from 98aabb0 on have had no independent review, but for that of `TestAPolicyRescuesALabWhoseDisksAreAllFull`.
+A model that had not written it found it as strict, except that room may now come up to a minute after the drop, for which the docs promise no time. It passed 20 runs of 20 on a busy machine.
 
 ## What was wrong with the plan
 
