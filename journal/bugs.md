@@ -701,6 +701,7 @@ A model sorted the older entries into areas, by their words and titles.
 - [6201. A test assumed that a pending claim has at most two holders](bugs/6201-a-test-assumed-few-holders.md)
 - [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
 - [8550 to 8554. What a test of backups, proofs and the floor found](bugs/8550-what-a-test-of-backups-and-proofs-found.md)
+- [The checker missed one time of an act](bugs/9501-the-checker-missed-one-time-of-an-act.md)
 
 ### The API, clients and the page
 
