@@ -117,6 +117,50 @@ func TestARolledBackFileSystemMakesNoMajority(t *testing.T) {
 	})
 }
 
+// The power cut may take the manifest's note of the last claims too, so that the log shows no loss.
+func TestALogThatLosesItsEndInAPowerCutMakesNoMajority(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		nodes   int
+		setting string
+	}{
+		"in a lab of three":      {nodes: 3},
+		"on the operator's word": {nodes: 3, setting: "never_rolled_back = true"},
+		"in a lab of one":        {nodes: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lab.Isolate(t, func() {
+				l := lab.New(t, lab.Plan{Nodes: c.nodes})
+				l.Set(0, c.setting)
+				l.RealDisk(0, "128M")
+				l.Start(l.All()...)
+				awaitWhole(l)
+				a := agentOf(t, l, 0, 0)
+				a.observeMany("before", 1)
+				awaitWhole(l)
+				keeper, unaware := l.All()[1:min(2, c.nodes)], l.All()[min(2, c.nodes):]
+				l.Kill(unaware...)
+				log := filepath.Join(l.DataDir(0), "log", "00000001.log")
+				before, err := os.Stat(log)
+				must(t, err)
+				stored := a.observeMany("s", 1)
+				l.CutPower(0)
+				l.Kill(keeper...)
+				must(t, os.Truncate(log, before.Size()))
+				back := append([]int{0}, unaware...)
+				l.Start(back...)
+				wantRefusalsFor(t, l, 4*time.Second, back...)
+				if len(keeper) > 0 {
+					l.Start(keeper...)
+					l.AwaitReady(0)
+					wantHeld(a, a.name, stored)
+				}
+			})
+		})
+	}
+}
+
 func TestAFounderThatLostWhatItLearnedIsNoLabOfOne(t *testing.T) {
 	t.Parallel()
 	lab.Isolate(t, func() {

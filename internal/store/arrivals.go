@@ -1,11 +1,9 @@
 package store
 
 import (
-	"context"
 	"path/filepath"
 	"time"
 
-	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store/arrivals"
 	"tallowreach.example/echomem/internal/store/ledger"
 )
@@ -38,15 +36,6 @@ func (s *Store) openArrivals() (err error) {
 		_ = s.Arrivals.Tend()
 	}
 	return err
-}
-
-// keepArrivals saves, each second, the arrivals that no Sync has.
-func (s *Store) keepArrivals(ctx context.Context) {
-	for pause.For(ctx, time.Second) == nil {
-		if s.Unwritable() == nil { // or it would take the room that a drop needs
-			_ = s.Arrivals.Tend()
-		}
-	}
 }
 
 func (s *Store) closeArrivals() {

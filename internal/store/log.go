@@ -26,8 +26,28 @@ func (s *Store) Flushed() uint64 { return s.flushed.Load() }
 func (s *Store) Released() <-chan struct{} { return s.released }
 
 // Sync returns once everything ingested before the call, accepted or pending,
-// is durable. Callers that wait together share one flush.
+// is durable, and the manifest durably says so. Callers that wait together share each flush.
 func (s *Store) Sync() error {
+	err := s.syncLogs()
+	if err == nil {
+		s.flushNotes()
+	}
+	return err
+}
+
+// SyncShared is Sync for claims that another node flushes too. Where Options.NoteMayLag allows, it waits for the log's flush alone,
+// and the manifest's follows within a second.
+func (s *Store) SyncShared() error {
+	mayLag := s.options.NoteMayLag != nil && s.options.NoteMayLag()
+	err := s.syncLogs()
+	if err == nil && (!mayLag || s.notes.owesPool()) {
+		s.flushNotes()
+	}
+	return err
+}
+
+// syncLogs flushes the log and the pool, and notes that in the manifest.
+func (s *Store) syncLogs() error {
 	if err := s.health.writeErr(); err != nil {
 		return err
 	}

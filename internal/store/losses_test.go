@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/internal/blocklog"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/pool"
 )
 
@@ -196,6 +197,68 @@ func TestAClaimThatVanishesInThePowerCutAfterItsFlushIsALoss(t *testing.T) {
 	must(t, disk.WriteAtomic(fs, path, before))
 	s = open(t, w.asNode(fs))
 	w.equal("trusted and lost", []bool{trusted(s), s.Lost()}, []bool{false, true})
+}
+
+// After SyncShared the log's last claim vanishes. Only a note that a power cut may take, and has, lets that pass unseen.
+func TestASharedFlushLeavesTheNoteOnlyWhereItMay(t *testing.T) {
+	powerCut := func(fs *disktest.FS) *disktest.FS { return fs.Crash(nil) }
+	for name, c := range map[string]struct {
+		mayLag, pending, later bool
+		end                    func(*disktest.FS) *disktest.FS
+		flushes                int
+		seen                   bool
+	}{
+		"a power cut":       {mayLag: true, end: powerCut, flushes: 1},
+		"a kill":            {mayLag: true, end: (*disktest.FS).Kill, flushes: 1, seen: true},
+		"a later power cut": {mayLag: true, later: true, end: powerCut, flushes: 2, seen: true},
+		"a pending claim":   {mayLag: true, pending: true, end: powerCut, flushes: 3, seen: true},
+		"no lag":            {end: powerCut, flushes: 2, seen: true},
+	} {
+		w, fs := newWorld(t, 1, 4), disktest.New()
+		o := w.asNode(fs)
+		o.NoteMayLag = func() bool { return c.mayLag }
+		s := idle(open(t, o))
+		ingest(t, s, slices.Concat(w.loners(3, 50), w.orphans(1))...)
+		trust(t, s)
+		path := fileOf(fs, logDir, 1)
+		before, err := disk.ReadFile(fs, path)
+		ingest(t, s, w.loners(1, 50)...)
+		if c.pending {
+			ingest(t, s, w.derive(1, "waiting too", w.observe(0, "not sent either")))
+		}
+		flushes := 0
+		fs.SetHook(func(op disktest.Op) error {
+			if op.Kind == disktest.Sync {
+				flushes++
+			}
+			return nil
+		})
+		must(t, errors.Join(err, s.SyncShared()))
+		if c.later {
+			s.flushNotes()
+		}
+		w.equal("flushes, for "+name, flushes, c.flushes)
+		whole := open(t, w.asNode(c.end(fs)))
+		w.equal("held and trusted, after "+name, []any{whole.Stats().Claims, trusted(whole)}, []any{uint64(4), true})
+		fs = c.end(fs)
+		must(t, disk.WriteAtomic(fs, path, before))
+		w.equal("lost, after "+name, open(t, w.asNode(fs)).Lost(), c.seen)
+	}
+}
+
+func TestTheNoteOfASharedFlushIsFlushedUnasked(t *testing.T) {
+	t.Parallel()
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	o := w.asNode(fs)
+	o.NoteMayLag = func() bool { return true }
+	s := open(t, o)
+	ingest(t, s, w.loners(3, 50)...)
+	must(t, s.SyncShared())
+	eventually(t, func() bool {
+		m, err := manifest.Open(fs.Crash(nil), o.Dir, o.Manifest)
+		must(t, err)
+		return m.Found().Outer.Flushed.Log.Claims == 3
+	})
 }
 
 func TestDamageAtTheEndOfALogThatNoManifestCountsIsALoss(t *testing.T) {

@@ -157,7 +157,7 @@ func (n *node) save(state protocol.State) error {
 		return err
 	}
 	n.state = state
-	return n.store.Sync()
+	return n.store.SyncShared()
 }
 
 // kill stops the node, which loses some of what it has not flushed.

@@ -34,7 +34,7 @@ type memStore struct {
 	dictionaries wire.Dictionaries
 	// reads counts the calls of ReadFrames.
 	reads int
-	// syncs counts those of Sync.
+	// syncs counts those of SyncShared.
 	syncs int
 	// ingested counts blocks, repeated those that were held already, pooled those that had to wait, and served those read for pulls.
 	ingested, repeated, pooled, served int
@@ -163,7 +163,7 @@ func (s *memStore) Ingest(blocks []claim.Block, o store.IngestOptions) ([]store.
 	return results, nil
 }
 
-func (s *memStore) Sync() error {
+func (s *memStore) SyncShared() error {
 	s.flushed, s.syncs = len(s.log), s.syncs+1
 	return nil
 }

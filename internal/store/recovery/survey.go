@@ -89,7 +89,7 @@ func (s *Survey) ReadLog(indexed blocklog.Position, gap func(blocklog.Gap) error
 }
 
 // judgeGap leaves it to Finish to count what is missing of all that the manifest knows to have been flushed. That is behind if
-// the disk refused the note or an earlier release wrote it, so beyond it any gap is a loss unless it has the shape of a torn write.
+// a power cut took the last second's notes, or the disk refused one, so beyond it any gap is a loss unless it has the shape of a torn write.
 func (s *Survey) judgeGap(g blocklog.Gap, indexed blocklog.Position) {
 	if g.Last && g.From < indexed && g.Unread == nil {
 		return // the index knows what lay there
