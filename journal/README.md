@@ -250,6 +250,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [The log, and what happens when it is damaged](design/log-and-recovery.md)
 - [Mending the index in place](design/mending-the-index.md)
 - [Mending the log](design/mending-the-log.md)
+- [One flush for a 201](design/one-flush-for-a-201.md)
 - [One manifest](design/one-manifest.md)
 - [One pipeline for every way in](design/one-way-in.md)
 - [Packed claims: the codec and the log](design/packed-claims.md)

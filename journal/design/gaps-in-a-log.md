@@ -38,7 +38,7 @@ After a power cut the manifest's note of what is flushed could be a second behin
 | **Judge by shape** | Free on the live path. An unflushed write leaves a short file, or zeros up to a sector's bounds. Anything else is a loss. Built first, but flushed records that are zeroed or cut off look just like that. |
 | **Flush the note before each acknowledgement** | Whatever lies beyond the note was then promised to nobody. It must be a second flush in series: one in parallel could run ahead of the log, and accuse every node. |
 
-Both are kept. The shape still serves for a store that an earlier release left, and for a note that the disk refused.
+Both are kept, though [the note is now flushed first only where no peer makes up for it](one-flush-for-a-201.md). The shape still serves for a store that an earlier release left, and for a note that the disk refused.
 
 A record that is all there and wrong, a gap that one flipped bit explains, the end of any file but the last, and a sector that the disk refuses are never tears.
 Bytes after the last record that do not begin as a record does are still a tear, since some file systems show old data there.
