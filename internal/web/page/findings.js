@@ -5,6 +5,7 @@ import { claimView } from "./claim.js";
 import { html, svg } from "./dom.js";
 import { findingView } from "./finding.js";
 import {
+  asBug,
   glossary,
   heading,
   mark,
@@ -18,6 +19,7 @@ import {
   table,
   time,
 } from "./parts.js";
+import { byWords } from "./similar.js";
 
 /** @import { Reading } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -38,12 +40,9 @@ function bars(count, messages, most) {
   );
 }
 
-/** @type {(f: Finding) => Finding} */
-const withGroupNumbers = (f) => ({ ...f, ...f.group, count: f.joined_count, open_count: f.joined_open_count });
-
 /** It leads with the number that the list is sorted and filtered by. @type {(findings: Finding[], open: boolean, joined: boolean) => Child} */
 function findingTable(own, open, joined) {
-  const findings = joined ? own.map(withGroupNumbers) : own;
+  const findings = joined ? own.map(asBug) : own;
   const by = open ? "open_count" : "count";
   const most = Math.max(8, ...findings.map((f) => f.claims));
   return table(
@@ -136,6 +135,9 @@ function whole(text = "", what) {
   return Number(text);
 }
 
+/** With duplicates apart, the node takes such a finding for open. @param {Finding} f */
+const isClosedWithGroup = (f) => f.group?.resolved_by && f.joined_open_count === 0;
+
 const mostCalls = 20;
 
 /**
@@ -143,9 +145,14 @@ const mostCalls = 20;
  * @type {(api: Reading, query: import("./api.js").Query) => Promise<FindingPage>}
  */
 async function fullPage(api, query) {
-  let page = await api.findings({ ...query, limit: rows });
+  /** @param {import("./api.js").Query} part */
+  const read = async (part) => {
+    const page = await api.findings({ ...query, ...part });
+    return query.open ? { ...page, findings: page.findings.filter((f) => !isClosedWithGroup(f)) } : page;
+  };
+  let page = await read({ limit: rows });
   for (let calls = 1; calls < mostCalls && page.next && page.findings.length < rows; calls++) {
-    const rest = await api.findings({ ...query, after: page.next, limit: rows - page.findings.length });
+    const rest = await read({ after: page.next, limit: rows - page.findings.length });
     page = { ...rest, findings: [...page.findings, ...rest.findings] };
   }
   return page;
@@ -209,6 +216,7 @@ export async function findingsView(api, query) {
     page.findings.length > 0
       ? findingTable(page.findings, Boolean(query.open), Boolean(query.joined))
       : html("p", { class: "card empty" }, q || filtered || page.next ? nothing : "This node holds no findings yet."),
+    q && page.findings.length === 0 && !filtered && (await byWords(api, q)),
     pager("", query, page.next),
   ];
 }
