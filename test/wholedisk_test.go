@@ -141,13 +141,11 @@ func TestALogThatLosesItsEndInAPowerCutMakesNoMajority(t *testing.T) {
 				awaitWhole(l)
 				keeper, unaware := l.All()[1:min(2, c.nodes)], l.All()[min(2, c.nodes):]
 				l.Kill(unaware...)
-				log := filepath.Join(l.DataDir(0), "log", "00000001.log")
-				before, err := os.Stat(log)
-				must(t, err)
+				loseEnd := markEnds(t, l, 0)
 				stored := a.observeMany("s", 1)
 				l.CutPower(0)
 				l.Kill(keeper...)
-				must(t, os.Truncate(log, before.Size()))
+				loseEnd()
 				back := append([]int{0}, unaware...)
 				l.Start(back...)
 				wantRefusalsFor(t, l, 4*time.Second, back...)
@@ -225,4 +223,40 @@ func TestACopyOfAStoppedNodeMakesNoMajorityWithAPeerThatRanOn(t *testing.T) {
 		l.AwaitReady(0)
 		wantHeld(a, a.name, stored)
 	})
+}
+
+// Both copies are on the one disk, and no other machine can show that it is behind.
+func TestOneMachineWhoseLogsLoseTheirEndsInAPowerCutKnowsIt(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.New(t, lab.Plan{Nodes: 2, Hosts: 1})
+		l.RealDisks("128M")
+		l.Start(l.All()...)
+		awaitWhole(l)
+		a := agentOf(t, l, 0, 0)
+		a.observeMany("before", 1)
+		awaitWhole(l)
+		loseEnds := markEnds(t, l, l.All()...)
+		a.observeMany("s", 1)
+		l.CutPower(l.All()...)
+		loseEnds()
+		l.Start(l.All()...)
+		wantRefusalsFor(t, l, 4*time.Second, l.All()...)
+	})
+}
+
+// markEnds returns what takes from the nodes' logs all that they gain from now on.
+func markEnds(t *testing.T, l *lab.Lab, nodes ...int) (loseEnds func()) {
+	sizes := map[string]int64{}
+	for _, node := range nodes {
+		log := filepath.Join(l.DataDir(node), "log", "00000001.log")
+		info, err := os.Stat(log)
+		must(t, err)
+		sizes[log] = info.Size()
+	}
+	return func() {
+		for log, size := range sizes {
+			must(t, os.Truncate(log, size))
+		}
+	}
 }

@@ -22,7 +22,7 @@ A log without its last second is such an image. So the second flush guarded agai
 
 | Case | Why |
 | --- | --- |
-| A lab with one permanent node | No peer can make up for the image. |
+| No other machine has a permanent node that has joined | No peer can make up for the image. |
 | `never_rolled_back` | A reboot then raises no doubt. |
 | The pool has grown | Pending claims do not spread, and only the note has a node ask for them back. |
 | A 202 on its own node, an import, a restore, a commit of the index | There is no second copy, or nobody is in a hurry. |
@@ -33,6 +33,8 @@ Before, two nodes that both lost their logs' flushed ends in one power cut both 
 Damage that has any shape but a torn write's is still seen at once. An operator who sets `never_rolled_back` only after the cut vouches for that last second too.
 
 ## What it gains
+
+These runs had all nodes on one host, which [has since lost the gain](#tested-from-outside). They stand for a lab on several machines.
 
 `echomem load --nodes 8 --duration 10s --burst 1 --text mix --reads 0` on one ext4 disk, in turn, on 32 cores. That disk's speed wandered, and in the first run its host was busy.
 
@@ -46,5 +48,18 @@ Damage that has any shape but a torn write's is still seen at once. An operator 
 
 `TestASharedFlushLeavesTheNoteOnlyWhereItMay` counts the flushes in each case. `TestALogThatLosesItsEndInAPowerCutMakesNoMajority` cuts the power of a real file system just after a 201,
 takes the claim off the log, and wants refusals: in a lab of three, with `never_rolled_back`, and in a lab of one. No test was changed.
+
+## Tested from outside
+
+A model that had not written it asked whether one faulty disk was now enough for a silent loss. As first built, with a lag wherever the lab had a second permanent node, it was:
+
+| History | Before the change | As first built |
+| --- | --- | --- |
+| Two nodes on one host. A 201, a power cut, and both logs lose their ends, as they would on one disk. Run on ext4. | Both know it, and refuse reads. | Both are ready at 2 of 2 without the claim, and log nothing. |
+| A founder's 201 rests on a newcomer that is still joining. The founder's log loses its end in a power cut, and the newcomer is away. Read from the code, and not run. | It knows, and refuses reads. | It waits for nobody, and answers without the claim. |
+
+So the note lags only where another host has a node that has joined, which is just where the rule of the unproven disk has a witness. The price is that a lab on one machine gains nothing.
+With that, one machine's lost end is one old image, and a majority is counted without the machine that has the most unproven nodes.
+`TestOneMachineWhoseLogsLoseTheirEndsInAPowerCutKnowsIt` failed before, and `TestANoteLagsOnlyWhereAnotherMachineIsAwaited` holds the rule. No file's format changes.
 
 Topic: The store
