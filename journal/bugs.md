@@ -36,6 +36,7 @@ A model sorted the older entries into areas, by their words and titles.
 ### Importing
 
 - [8600 to 8605. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
+- [9601. What a test of methods, artifacts and `similar` found](bugs/9601-finds-in-methods-artifacts-and-similar.md)
 
 ### Running a lab
 

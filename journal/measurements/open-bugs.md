@@ -10,6 +10,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | --- | --- | --- | --- |
 | Wrong answer | [8653b](../design/a-resolve-names-its-claims.md) | A resolve names its finding's latest 32,768 claims. It hides a regression that an agent's own clock dates among the older ones, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
 | Wrong answer | [8501b](../bugs/8501-from-now-went-by-dates.md) | A new `watch --from now` skips a bug that only backdated claims confirm before its node has filled an empty disk. | [8501b](../../test/open/8501b-a-pager-from-now-skips-backdated-news-on-an-empty-disk.py) |
+| Wrong answer | [9601](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | After a resolve, one log that is imported under two methods' names gives two open methods. | [9601](../../test/open/9601-one-log-gives-two-open-methods.py) |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
@@ -35,6 +36,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [7001](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md) | A chain of relays that crosses nodes, and waited through a split, is released one link at a time. 60 s after the heal, nine idle nodes held 6,142 of its 8,001 claims. | [7001](../../test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py) |
 | Hang or refusal | [7116](../bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md) | A node that refills behind a line of 1.2 Mbit/s stores little of what it receives: 1,644 claims for 10.5 MB after 75 s, where that line carries about 15,000. | [7116](../../test/open/long/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
+| Hang or refusal | [9602](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | Of 20 attachments of 32 MiB at once on one node, 16 were refused. | None |
 | Other | [7003b](../design/folding-a-large-finding.md#what-is-left) | A finding with ten million runs takes three minutes to read after a start, and six to resolve. Pages wait meanwhile. | None |
 | Other | [7004b](../design/sharing-a-chain.md#what-is-left) | A chain that gains a root with the same run at each link still costs its square. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
@@ -78,6 +80,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Limit | K24 | A stolen authority key cannot be replaced, and a revocation does nothing on the far side of a split. | None |
 | Limit | K25 | Any process of the node's user that can reach its folder can supply signature tables under which any signature passes. | None |
 | Limit | K26 | Hearsay that is republished as an observation counts, and a node's owner can speak for all its agents. | None |
+| Limit | [9603](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | A withheld claim's large attachment can still be read by its hash. | None |
 
 ## Leads
 

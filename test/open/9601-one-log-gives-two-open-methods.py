@@ -1,0 +1,46 @@
+"""A log that is imported again under another method's name raises open_methods.
+
+Steps: a bug is resolved. Ann and Bob each import a new crash with --method asan. Ann imports her log again without that flag,
+so the import names the method addresssanitizer.
+Right: open_methods stays 1, as methods does, and as it does if she gives the flag again (CONTROL). It is 2, so --open --min-methods 2 pages.
+Promise: "--min-methods 2 to wait for a second tool" (docs/triage.md).
+Cause: every open claim offers its method, even one that repeats its origin's run (internal/counting/resolves.go).
+"""
+
+import os
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+from expiring import *
+
+CRASH = """=={0}==ERROR: AddressSanitizer: heap-buffer-overflow on address 0x60{0}
+#0 0x55aa000010{0} in main a.c:14
+SUMMARY: AddressSanitizer: heap-buffer-overflow
+"""
+
+
+async def main(scratch: Path) -> str:
+    with make(scratch, 1) as lab:
+        node = lab.nodes[0]
+        await lab.up()
+
+        async def imports(agent: int, crash: int, *flags: str) -> None:
+            log = scratch / f"{crash}.log"
+            log.write_text(CRASH.format(crash))
+            await command(node, "import", str(log), "--mine", "--project", "p", *flags, agent=agent)
+
+        named = ("--method", "asan")
+        await imports(0, 11, *named)
+        await command(node, "resolve", (await node.get("/v1/findings"))["findings"][0]["id"])
+        await imports(0, 12, *named)
+        await imports(1, 13, *named)
+        await imports(0, 12, *(named if CONTROL else ()))
+
+        shown = (await node.get("/v1/findings"))["findings"][0]
+        figure = ", ".join(f"{field} {shown[field]}" for field in ("open_count", "methods", "open_methods"))
+        need(shown["open_methods"] == 1, figure)
+    return figure
+
+
+run(main)
