@@ -27,6 +27,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [An import says who ran the tool](design/an-import-says-who-ran-the-tool.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Following every claim](design/following-every-claim.md)
+- [How far a refill has got](design/how-far-a-refill-has-got.md)
 - [The operator says what the sites are, and when a lab begins](design/the-operator-says-the-sites.md)
 
 ### Claims and records
@@ -105,6 +106,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [What makes two crashes one finding](design/sanitizer-logs.md) (superseded)
 - [What makes two SARIF results one finding](design/sarif-identity.md)
 - [Sharing out verifications](design/sharing-out-verifications.md)
+- [The gravest work first](design/the-gravest-work-first.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md) (superseded)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
 
@@ -321,6 +323,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ### Tests
 
+- [A first try whose code was lost](measurements/a-first-try-whose-code-was-lost.md)
 - [Failures on the way to level 4](measurements/failures-on-the-way-to-level-4.md)
 - [CI's failures on the way to level 5](measurements/failures-on-the-way-to-level-5.md)
 - [Fuzzing the decoders](measurements/fuzzing-the-decoders.md)
@@ -1377,6 +1380,10 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 - [8800 to 8803. What a test of late nodes found](bugs/8800-what-a-test-of-late-nodes-found.md)
+
+### Counting
+
+- [Two attempts of a resolve made two claims](bugs/9500-two-attempts-of-a-resolve-made-two-claims.md)
 
 ### Importers, agents and the page
 
