@@ -134,3 +134,22 @@ func TestASideThatStandsBackFindsAQuickPeer(t *testing.T) {
 	w.heal()
 	w.converge(30 * time.Second)
 }
+
+// Every peer seems slow, so the node keeps trying others. Bug 7116: each then spent the line on a long list of ids.
+func TestANewDiskOnANarrowLineSpendsItOnClaims(t *testing.T) {
+	t.Parallel()
+	const claims = 40_000
+	w := running(t, setup{nodes: 4})
+	for range claims / 1000 {
+		w.keep(w.all[0], 1000)
+		w.run(100 * time.Millisecond)
+	}
+	w.converge(20 * time.Second)
+	n, lines := w.all[3], w.sites(1)
+	each(w.all, func(peer *node) { peer.trunk = lines[0] })
+	n.trunk = lines[1]
+	n.wipe()
+	n.start()
+	w.run(75 * time.Second)
+	atMost(t, "bytes carried for each of a claim's", float64(lines[0].carried)/float64(max(1, len(n.store.log))*usualBlockBytes), 2)
+}
