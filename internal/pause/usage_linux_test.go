@@ -4,6 +4,7 @@ import (
 	"context"
 	"os/exec"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,4 +55,27 @@ func TestWorkBesideABusyLoopRestsUnlessTheGateIsLifted(t *testing.T) {
 		}
 		cancel()
 	}
+}
+
+func TestTheWaitOfANewThreadCounts(t *testing.T) {
+	readUsage()
+	var started, ended sync.WaitGroup
+	release := make(chan struct{})
+	before := len(threads.files)
+	for range before + 1 { // so that at least one is new
+		started.Add(1)
+		ended.Go(func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			started.Done()
+			<-release
+		})
+	}
+	started.Wait()
+	readUsage()
+	if now := len(threads.files); now <= before {
+		t.Errorf("it reads %d threads, and read %d before", now, before)
+	}
+	close(release)
+	ended.Wait()
 }
