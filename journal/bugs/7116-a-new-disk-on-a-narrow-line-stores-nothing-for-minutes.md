@@ -1,8 +1,31 @@
-# 7116. A new disk on a narrow line stores next to nothing for minutes (open)
+# 7116. A new disk on a narrow line stored next to nothing for minutes
 
 One node of four starts on an empty disk, behind a line of 1.2 Mbit/s. The lab has 40,000 claims, about 26 MB, of which that line can carry some 15,000 in 75 s.
-At 8f388021 the node had by then received 10.5 MB, and held 1,644 claims. That is one run, on a busy machine. [The new rules for pulls](../design/live-work-comes-first.md) did not mend it.
+At 8f388021 the node had by then received 10.5 MB, and held 1,644 claims. [The new rules for pulls](../design/live-work-comes-first.md) did not mend it: at c19e5e64 it held 822.
 
-Its case is `test/open/long/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.py`.
+## Cause
+
+A trace of its messages showed that nine tenths of the bytes were lists of ids. The first block came after 56 s.
+
+- A pull with a turn asked for as many ids as one answer holds, which is 720 kB, and at once for the next such answer. Its blocks queued behind both.
+- On a narrow line every peer seems slow, so the node asked a second and a third. Their lists shared the line with the first's.
+- A pull that brings no claims in 20 s is dropped, and so is one that a rival replaces. Its list went with it.
+- A third pull, which could not even ask for a turn, went on listing up to 270 kB at a time.
+
+## Fix
+
+A pull lists 4,096 ids ahead of its blocks, and as many more as it has so far taken in 4 s. On a fast line that is the old limit after the first frame.
+A large pull that may not ask for a turn is put off at once.
+
+| Option | Why not |
+| --- | --- |
+| Count a list's bytes as progress | A peer could then hold a pull with invented ids, and the blocks would still wait behind the lists. |
+| Hand a list on to the pull that replaces it | Another peer may lack some of those claims, and would be shunned for not supplying them. |
+| List four times what the pull has found | A pull that has found 8,000 is back at lists of 720 kB, whatever its line. |
+
+Only the chosen rule was built. On real processes the node held 14,828 claims after 75 s, for the same 10.6 MB (one run, on a busy machine).
+Peers are still changed, at gaps that double, and each change costs about 300 kB.
+
+`TestANewDiskOnANarrowLineSpendsItOnClaims` is the case in the simulation.
 
 Topic: The mesh
