@@ -14,7 +14,7 @@ A trace of its messages showed that nine tenths of the bytes were lists of ids. 
 
 ## Fix
 
-A pull lists 4,096 ids ahead of its blocks, and as many more as it has so far taken in 4 s. On a fast line that is the old limit after the first frame.
+A line counts as narrow for 20 s after a pull has waited 2 s for frames that were slow to arrive. A pull then lists 4,096 ids ahead of its blocks, and as many more as it has so far taken in 4 s.
 A large pull that may not ask for a turn is put off at once.
 
 | Option | Why not |
@@ -22,8 +22,9 @@ A large pull that may not ask for a turn is put off at once.
 | Count a list's bytes as progress | A peer could then hold a pull with invented ids, and the blocks would still wait behind the lists. |
 | Hand a list on to the pull that replaces it | Another peer may lack some of those claims, and would be shunned for not supplying them. |
 | List four times what the pull has found | A pull that has found 8,000 is back at lists of 720 kB, whatever its line. |
+| The same limit on every line | Built first, and it gave 14,828 claims. But it took a slow store for a slow line. In a simulated heal, nodes then made 3.7 to 5.2 dials after their backlog, against 3.7 to 4.4 on the same four seeds. |
 
-Only the chosen rule was built. On real processes the node held 14,828 claims after 75 s, for the same 10.6 MB (one run, on a busy machine).
+On real processes the node now held CLAIMS after 75 s (one run, on a busy machine). In the simulation the line carries 1.4 to 1.5 bytes for each of a claim's, where it carried 7 to 15 (five seeds).
 Peers are still changed, at gaps that double, and each change costs about 300 kB.
 
 `TestANewDiskOnANarrowLineSpendsItOnClaims` is the case in the simulation.

@@ -37,6 +37,9 @@ func (r *Repair) abandons(s *session) bool {
 	if (p.expected > 0 || p.state == asking && !l.Held() && r.crosses(s)) && len(p.arrived) == 0 {
 		p.trend = 1
 	}
+	if p.waited > starvedAfter && l.Slow() {
+		r.narrowUntil = now + term
+	}
 	if r.isStarved(p) && r.crosses(s) {
 		r.standBack(s)
 	}
