@@ -24,7 +24,7 @@ A large pull that may not ask for a turn is put off at once.
 | List four times what the pull has found | A pull that has found 8,000 is back at lists of 720 kB, whatever its line. |
 | The same limit on every line | Built first, and it gave 14,828 claims. But it took a slow store for a slow line. In a simulated heal, nodes then made 3.7 to 5.2 dials after their backlog, against 3.7 to 4.4 on the same four seeds. |
 
-On real processes the node now held CLAIMS after 75 s (one run, on a busy machine). In the simulation the line carries 1.4 to 1.5 bytes for each of a claim's, where it carried 7 to 15 (five seeds).
+On real processes the node now held 15,536 claims after 75 s, for 10.7 MB (one run, on a busy machine). In the simulation the line carries 1.4 to 1.5 bytes for each of a claim's, where it carried 7 to 15 (five seeds).
 Peers are still changed, at gaps that double, and each change costs about 300 kB.
 
 `TestANewDiskOnANarrowLineSpendsItOnClaims` is the case in the simulation.
