@@ -29,4 +29,14 @@ Peers are still changed, at gaps that double, and each change costs about 300 kB
 
 `TestANewDiskOnANarrowLineSpendsItOnClaims` is the case in the simulation.
 
+A model that had not written it ran the real case on other lines, once each, side by side on a busy machine. The simulation's test wants half of the bytes to be claims', where the old case passed at an eighth.
+When the line was then widened, every lab agreed within 2 s.
+
+| Nodes | Line, Mbit/s | Seconds | Claims held, before | After |
+| --- | --- | --- | --- | --- |
+| 4 | 0.4 | 75 | 0 | 1,370, of some 5,000 that the line carries |
+| 4 | 1.2 | 75 | 0 | 15,265 |
+| 4 | 6 | 25 | 19,420 | 27,560 |
+| 2 | 1.2 | 75 | 16,144 | 17,476 |
+
 Topic: The mesh
