@@ -8,6 +8,7 @@
 //
 // With -keep it collects as a node does, and -millions counts all that it has taken in.
 // With -serve it ends by running a node on a small machine, under ingest and skewed reads.
+// With -retain too, that node cuts its store meanwhile.
 // With -leaf it ends by measuring what live claims cost a real leaf that holds the store.
 // With -cut it ends by measuring a drop on three real nodes.
 //

@@ -61,6 +61,9 @@ func runServed(l *lab, a *author) (err error) {
 	// The first run is for any rebuild of the index, with no limits.
 	if err := l.serve(ctx, nil, false, func() error {
 		status, err := s.callers[0].Status(ctx)
+		if status.Horizon != nil { // it holds fewer than it has taken
+			status.Claims = uint64(a.ledger.claims())
+		}
 		s.held.Store(int64(status.Claims))
 		s.sent.Store(int64(status.Claims))
 		return err
@@ -71,7 +74,7 @@ func runServed(l *lab, a *author) (err error) {
 	defer func() { err = errors.Join(err, s.machine.remove()) }()
 	for run := 0; run <= *kills && err == nil; run++ {
 		if err = l.dropCache(); err == nil {
-			err = l.serve(ctx, s.machine, run < *kills, func() error { return s.runPhases(ctx) })
+			err = l.serve(ctx, s.machine, run < *kills, func() error { return s.runPhases(ctx, l, run == 0) })
 		}
 	}
 	if err != nil {
@@ -108,14 +111,19 @@ func (l *lab) serve(ctx context.Context, m machine, kill bool, fn func() error) 
 	return fn()
 }
 
-func (s *served) runPhases(ctx context.Context) error {
+func (s *served) runPhases(ctx context.Context, l *lab, first bool) (err error) {
 	fmt.Printf("%d claims in %d MiB, with %d cores and %d IOPS; times are p50/p99/max in ms\n", s.held.Load(), *memoryMiB, *nodeCores, *iops)
+	rate := 0
 	for field := range strings.SplitSeq(*readRates, ",") {
-		rate, err := strconv.Atoi(field)
-		if err == nil {
+		if rate, err = strconv.Atoi(field); err == nil {
 			err = s.runPhase(ctx, rate)
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if first && *retain != "" {
+		if err := s.runCuts(ctx, l, rate); err != nil {
 			return err
 		}
 	}
@@ -196,6 +204,9 @@ func (s *served) sendWavesFrom(ctx context.Context, began time.Time, waves []wav
 			return nil, err
 		} else if i := slices.IndexFunc(results, func(r client.ImportResult) bool { return r.Status != client.Accepted }); i >= 0 {
 			return nil, fmt.Errorf("a claim was not accepted: %+v", results[i])
+		}
+		if *retain != "" {
+			s.ledger.setClaims(waves[end-1].end)
 		}
 		for s.held.Store(s.sent.Load()); len(lags) < end; {
 			lags = append(lags, time.Since(due(len(lags))))

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -67,7 +68,8 @@ func (s *served) offerReads(ctx context.Context, readers *sync.WaitGroup, began 
 // read asks about a claim of an age at which claims are cited: mostly young, but a third of them over a million claims old.
 func (s *served) read(ctx context.Context, kind readKind, draw float64, due time.Time) {
 	r := &read{kind: kind, from: int(s.held.Load())}
-	r.claim = traffic.Cited(draw, r.from)
+	kept := min(r.from, cmp.Or(s.Kept, r.from))
+	r.claim = r.from - kept + traffic.Cited(draw, kept)
 	subject, verdict := s.Statement(r.claim)
 	switch caller := s.callers[r.claim%len(s.callers)]; kind {
 	case readClaim:
@@ -146,15 +148,21 @@ func (s *served) check(r *read, histories map[string]map[string]traffic.History)
 	listed := map[string]bool{}
 	for _, f := range r.findings {
 		h, t := histories[subject][f.Verdict], traffic.Tally{Count: f.Count, Cited: f.Cited, Claims: f.Claims}
-		if listed[f.Verdict] || f.Subject != subject || f.ID != claim.FindingOf(subject, f.Verdict, "").String() || t.Claims == 0 || !h.Passed(t, r.from, r.to) {
+		right := h.Passed(t, r.from, r.to) || s.mayHaveExpired(h, r) && t.Count <= h.Among(r.to).Count
+		if listed[f.Verdict] || f.Subject != subject || f.ID != claim.FindingOf(subject, f.Verdict, "").String() || t.Claims == 0 || !right {
 			return fmt.Errorf("it lists %+v, whose numbers were %+v", f, h.Among(r.from))
 		}
 		listed[f.Verdict] = true
 	}
 	for verdict, h := range histories[subject] {
-		if r.kind != readClaim && !r.more && !listed[verdict] && h.Among(r.from).Claims > 0 {
+		if r.kind != readClaim && !r.more && !listed[verdict] && h.Among(r.from).Claims > 0 && !s.mayHaveExpired(h, r) {
 			return fmt.Errorf("it leaves out %s", verdict)
 		}
 	}
 	return nil
+}
+
+// mayHaveExpired reports whether a policy may have taken some of a finding's claims before a read ended.
+func (s *served) mayHaveExpired(h traffic.History, r *read) bool {
+	return *retain != "" && h.Among(r.to-s.Kept).Claims > 0
 }
