@@ -38,6 +38,7 @@ var (
 	every   = flag.Int("every", 100_000, "claims between two cuts")
 	keep    = flag.Int("keep", 500_000, "how many of the latest claims are young")
 	far     = flag.Int("far", 0, "how many of the latest claims are not far, as under --total; 0 for no far horizon")
+	pinned  = flag.Int("keep-count", 2, "the count from which a finding stays")
 	voids   = flag.Int("voids", 0, "voids between two cuts, each of one agent's latest few seconds")
 	profile = flag.String("profile", "", "write a CPU profile to this file, with a label `cut` that is first or later")
 )
@@ -67,7 +68,7 @@ type replay struct {
 
 func run() (err error) {
 	node.PaceCollector()
-	r := &replay{policy: identity.Policy{Retention: identity.Retention{Claims: uint64(*keep), KeepCount: 2}, Issued: 1}}
+	r := &replay{policy: identity.Policy{Retention: identity.Retention{Claims: uint64(*keep), KeepCount: uint32(*pinned)}, Issued: 1}}
 	r.policy.Bound = identity.Bound{Total: uint64(*far)}.Normal()
 	if r.lab, err = cluster.Load(*labDir); err != nil {
 		return err
