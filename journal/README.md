@@ -84,6 +84,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ### Importers, agents and the page
 
+- [A bug is one thing](design/a-bug-is-one-thing.md)
 - [A pager reports the present](design/a-pager-reports-the-present.md)
 - [The node signs a proof](design/a-signed-proof.md)
 - [A watch keeps its place, and a version only delays news](design/a-watch-keeps-its-place.md) (superseded)
@@ -105,6 +106,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [The gravest work first](design/the-gravest-work-first.md)
 - [What a log or a report cannot say](design/what-a-log-cannot-say.md) (superseded)
 - [Three commands that misled](design/what-a-user-was-not-told.md)
+- [What MCP costs a model](design/what-mcp-costs-a-model.md)
 
 ### Measuring speed
 

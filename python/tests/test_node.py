@@ -35,6 +35,15 @@ class RealNode(unittest.TestCase):
         self.assertEqual((shown.same_as, shown.holds, shown.by[0].body), (other, False, "one stack"))
         self.assertEqual(shown.roster, self.ann.status().roster)
 
+    def test_a_bug_is_explained_with_its_patch_and_resolve(self) -> None:
+        bug = self.ann.observe(self.subject, "crashes").finding or ""
+        patch = self.ann.observe(self.subject + " patch", "fixes-it", about=[bug])
+        self.ann.resolve(bug, "merged")
+        why = self.ann.explain(bug)
+        self.assertEqual(([f.id for f in why.concerning], patch.about), ([patch.finding], (bug,)))
+        self.assertEqual((why.resolve and why.resolve.body, why.joined), ("merged", None))
+        self.assertEqual([c.id for c in self.ann.claims(about=bug)], [patch.id])
+
     def test_an_echo_counts_once_and_a_second_observer_twice(self):
         body, evidence = "a\r\n\0\U0001f600", (Evidence("u"), Evidence(sha256="0" * 64))
         first = self.ann.observe(self.subject, "Bad", body=body, evidence=evidence, confidence=0)
@@ -174,6 +183,20 @@ class RealNode(unittest.TestCase):
             self.ann.fetch(first.finding, out)
         self.assertEqual(raised.exception.paths, self.ann.fetch(first.id, out))
         self.assertRaisesRegex(ValueError, "give its URI", attach, "large", data + b"!")
+
+    def test_a_large_file_goes_through_the_store(self):
+        out, data = Path(self.enterContext(tempfile.TemporaryDirectory())), os.urandom(9000)
+        large = self.ann.attach("deep 1", data)
+        seen = self.ann.observe(self.subject, "v", evidence=[large, self.ann.attach("small", b"s")])
+        fetched = {path.name: path.read_bytes() for path in self.bob.fetch(seen.finding, out)}
+        self.assertEqual(fetched, {"deep_1": data, "small": b"s"})
+
+        stored = Path(os.environ["ARTIFACTS"], large.sha256)
+        for damage, said in ((lambda: stored.write_bytes(b""), "does not match"), (stored.unlink, "missing")):
+            damage()
+            with self.assertRaisesRegex(BadAttachment, said) as raised:
+                self.bob.fetch(seen.id, out)
+            self.assertEqual(raised.exception.paths, [out / "small"])
 
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
