@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
@@ -314,6 +315,14 @@ func TestDroppedTextLeavesTheFramesAndTheDictionaries(t *testing.T) {
 	packAll(t, l)
 	before := l.neededDictionaries()
 	must(t, errors.Join(drop(l, doomed), l.Reclaim(t.Context(), trusted)))
+	wantRecords(t, open(t, fs.Crash(nil)), kept)
+	if after := l.neededDictionaries(); !slices.Equal(after, before) {
+		t.Errorf("the reclaim packed the survivors again, with %v for %v", after, before)
+	}
+	_, err := l.Propose(func(func(Span)) error { return nil }, nil, uint64(len(doomed))) // the tally, which drop leaves out
+	now := time.Now()
+	must(t, errors.Join(err, l.Adopt(), l.RetireAfterDrop(now, time.Hour, false), l.RetireAfterDrop(now.Add(time.Hour), time.Hour, false)))
+	packAll(t, l)
 	wantRecords(t, open(t, fs.Crash(nil)), kept)
 	files, plain := fmt.Sprint(fs.Files("log")), 0
 	for _, r := range kept {

@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"tallowreach.example/echomem/internal/disk"
-	"tallowreach.example/echomem/internal/pack"
 )
 
 const (
@@ -110,29 +109,16 @@ func (l *Log) rewrite(ctx context.Context, s *segment, sound func(Record) bool) 
 	if err != nil {
 		return err
 	}
-	room, job := int64(free/4*3), reclaiming{sound: sound}
+	room := int64(free / 4 * 3)
 	if live := l.live(s); live > room && live > int64(segmentHeaderSize) && !s.isCompressedKept() {
-		return l.rewriteInPieces(ctx, s, job)
-	}
-	// A few survivors do not keep dictionaries that are the text of those which have gone.
-	if left := l.livePlain(s); s.packed != nil && left < s.plainSize()/2 && 2*left+pack.MaxDictionaryBytes < room {
-		job.anew = s
-		if err := l.retire(ctx, s.packed.dictionaries); err != nil {
-			return err
-		}
+		return l.rewriteInPieces(ctx, s, sound)
 	}
 	inputs := l.withSmallBefore(s, room, l.live)
-	err = l.replace(ctx, inputs, Span{inputs[0].From, s.To}, job)
+	err = l.replace(ctx, inputs, Span{inputs[0].From, s.To}, sound)
 	if disk.IsFull(err) && l.packing.Load() { // only a try tells the size of packed survivors
-		return l.rewriteInPieces(ctx, s, reclaiming{sound: sound})
+		return l.rewriteInPieces(ctx, s, sound)
 	}
 	return err
-}
-
-// reclaiming is how survivors are copied.
-type reclaiming struct {
-	sound func(Record) bool
-	anew  *segment // whose records are packed again, or nil
 }
 
 // withSmallBefore returns a file, after the small kept or packed ones just before it that should become one with it.
@@ -169,7 +155,7 @@ func (l *Log) pieces(s *segment) (pieces []piece, err error) {
 
 // rewriteInPieces works down a file from its end, cutting it short as it goes.
 // It stops once the rest would fit at once.
-func (l *Log) rewriteInPieces(ctx context.Context, s *segment, job reclaiming) error {
+func (l *Log) rewriteInPieces(ctx context.Context, s *segment, sound func(Record) bool) error {
 	survivors, err := l.pieces(s)
 	if l.noteScan(s, false, err); l.awaitsMender(s) {
 		return errAwaitsMender
@@ -186,28 +172,26 @@ func (l *Log) rewriteInPieces(ctx context.Context, s *segment, job reclaiming) e
 			}
 		}
 		if n == 0 {
-			return l.replace(ctx, []*segment{s}, s.Span, job)
+			return l.replace(ctx, []*segment{s}, s.Span, sound)
 		}
 		cut := survivors[n-1].end
 		if s.kept && s.packed == nil || cut >= s.end() {
 			return syscall.ENOSPC
 		}
-		err = l.replace(ctx, []*segment{s}, Span{cut, s.To}, job)
+		err = l.replace(ctx, []*segment{s}, Span{cut, s.To}, sound)
 		s, survivors = l.segmentAt(s.From), survivors[:n]
 	}
 	return err
 }
 
 // replace puts a file of survivors in the place of a range, which is some whole files or the end of one.
-func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, job reclaiming) (err error) {
+func (l *Log) replace(ctx context.Context, inputs []*segment, r Span, sound func(Record) bool) (err error) {
 	survivors := func(add func(Record) error) (err error) {
 		for i := 0; i < len(inputs) && err == nil; i++ {
 			s := inputs[i]
 			_, err = l.scanLasting(s, l.deadIn(s.overlap(r)), r, func(r Record, afterDamage bool) error {
-				if (afterDamage || s == job.anew) && !r.unpack() || afterDamage && !job.sound(r) {
+				if afterDamage && (!r.unpack() || !sound(r)) {
 					return nil
-				} else if s == job.anew {
-					r.Code = nil
 				}
 				return add(r)
 			})

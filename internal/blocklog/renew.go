@@ -98,17 +98,6 @@ func bytesOf(blocks []claim.Block) (bytes int) {
 	return bytes
 }
 
-// retire sees to it that nothing more is packed with any of some dictionaries. It needs rewriting.
-func (l *Log) retire(ctx context.Context, ids []pack.DictionaryID) error {
-	if !slices.Contains(ids, l.current.Load().ID()) {
-		return nil
-	} else if all := l.segments(); l.hasSample() {
-		return l.renew(context.WithoutCancel(ctx), all[len(all)-1], nil) // or drops that come often would each start it again
-	}
-	l.useDictionary(nil)
-	return nil
-}
-
 func (l *Log) hasSample() bool {
 	return l.PlainBytes()-l.dropped.Load().BytesIn(everywhere) >= leastSample
 }
