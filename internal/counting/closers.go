@@ -14,6 +14,17 @@ func (s *Reasons) oldResolves() []int32 {
 	return old
 }
 
+// closures returns that of the old resolves, on which all nodes agree. If a young one lists its sightings, that of them all follows:
+// it may list an origin's first and last and not the one between, which is then a regression.
+func (s *Reasons) closures() []closure {
+	r := s.r
+	closures := []closure{r.closureOf(s.oldResolves())}
+	if slices.ContainsFunc(r.resolves, func(i int32) bool { return !s.isOld(i) && !r.facts.Signed(&r.claims[i]).GoesByDate() }) {
+		closures = append(closures, r.closureOf(r.resolves))
+	}
+	return closures
+}
+
 // oldStanding yields the old claims that stand.
 func (s *Reasons) oldStanding(yield func(int32) bool) {
 	for i := range int32(len(s.r.states)) {
@@ -89,14 +100,15 @@ func (s *Reasons) firstClosers(old []int32) {
 	}
 }
 
-// Reopeners names, for each origin whose latest old claim the old resolves close, the latest that they leave open.
+// Reopeners names, for each origin whose latest old claim one of the closures closes, the latest that it leaves open.
 // An origin has one if it dated a regression before its earlier sightings, as when its clock was set back.
 func (s *Reasons) Reopeners() {
-	by := s.r.closureOf(s.oldResolves())
 	latest := s.latestOfEach(&closure{})
-	for origin, w := range s.latestOfEach(&by) {
-		if w.claim != latest[origin].claim {
-			s.name(w.claim)
+	for _, by := range s.closures() {
+		for origin, w := range s.latestOfEach(&by) {
+			if w.claim != latest[origin].claim {
+				s.name(w.claim)
+			}
 		}
 	}
 }
