@@ -69,7 +69,7 @@ func (ix *Index) PlanDrop(ctx context.Context, doomed *seqset.Set, repair func(*
 	}
 	// Of the findings that lose a claim, those live in which an observation or a derivation stays.
 	var r Row
-	scanErr = ix.scanRows(p.dead.Min(), p.followed, func(seq uint64, b *rawRow) bool {
+	scanErr = ix.scanRowsBy(sweptAtOnce, sweptAtOnce, p.dead.Min(), p.followed, func(seq uint64, b *rawRow) bool {
 		if p.dead.Contains(b.finding(seq)) && !doomed.Contains(seq) {
 			b.decode(seq, &r)
 			if r.States() {

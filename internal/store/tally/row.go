@@ -159,9 +159,9 @@ func (ix *Index) readRow(seq uint64, r *Row) error {
 
 var scanBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// scan calls fn with a column's rows for [from, to), up to most at a time, until it
+// scan calls fn with a column's rows for [from, to), at first so many at a time and then up to most, until it
 // returns false. It gives those of all the held claims, and perhaps some of others.
-func (ix *Index) scan(column *index.Column, size, from, to, most uint64, fn func(first uint64, rows []byte) bool) error {
+func (ix *Index) scan(column *index.Column, size, from, to, first, most uint64, fn func(first uint64, rows []byte) bool) error {
 	more := true
 	err := column.EachCarried(from*size, to*size, func(offset uint64, row []byte) bool { more = fn(offset/size, row); return more })
 	if err != nil || !more {
@@ -170,7 +170,7 @@ func (ix *Index) scan(column *index.Column, size, from, to, most uint64, fn func
 	buffer := scanBuffers.Get().(*[]byte)
 	defer scanBuffers.Put(buffer)
 	// The reads grow, since many scans end early.
-	for from, step := ix.held.Next(max(from, column.First()/size)), max(most/8, 1); from < to; step = min(2*step, most) {
+	for from, step := ix.held.Next(max(from, column.First()/size)), first; from < to; step = min(2*step, most) {
 		n := min(to-from, step)
 		*buffer = slices.Grow((*buffer)[:0], int(n*size))[:n*size]
 		if err := column.ReadAt(*buffer, from*size); err != nil || !fn(from, *buffer) {
@@ -184,8 +184,13 @@ func (ix *Index) scan(column *index.Column, size, from, to, most uint64, fn func
 // scanRows calls fn for the held rows of [from, to) in order, until it returns false.
 // It returns an error rather than pass over one, since a collection would then drop what that claim needs.
 func (ix *Index) scanRows(from, to uint64, fn func(seq uint64, b *rawRow) bool) error {
+	return ix.scanRowsBy(128, 1024, from, to, fn)
+}
+
+// scanRowsBy is scanRows, and takes the sizes of scan's reads.
+func (ix *Index) scanRowsBy(first, most, from, to uint64, fn func(seq uint64, b *rawRow) bool) error {
 	next, to, more := ix.held.Next(from), min(to, ix.held.Head.Claims), true
-	err := ix.scan(ix.rows, rowSize, next, to, 1024, func(first uint64, rows []byte) bool {
+	err := ix.scan(ix.rows, rowSize, next, to, first, most, func(first uint64, rows []byte) bool {
 		for end := first + uint64(len(rows)/rowSize); more && next >= first && next < end; next = ix.held.Next(next + 1) {
 			more = fn(next, (*rawRow)(rows[(next-first)*rowSize:]))
 		}

@@ -29,7 +29,7 @@ func (ix *Index) tag(seq uint64) (tag [TagSize]byte, err error) {
 
 // EachTagged calls fn for the claims whose hash starts with a tag, until it returns false.
 func (ix *Index) EachTagged(tag [TagSize]byte, fn func(seq uint64) bool) error {
-	return ix.scan(ix.tags, TagSize, 0, ix.Claims(), tagsInRead, func(first uint64, tags []byte) bool {
+	return ix.scan(ix.tags, TagSize, 0, ix.Claims(), tagsInRead/8, tagsInRead, func(first uint64, tags []byte) bool {
 		for at := 0; ; at++ {
 			i := bytes.Index(tags[at:], tag[:])
 			if i < 0 {
