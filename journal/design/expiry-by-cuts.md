@@ -116,4 +116,9 @@ A collector remembers counts, links' witnesses and joined counts again (`retenti
 The fault was older than the memory: in one history the earlier marking kept 110 claims on a store that had thinned, and 109 on a refilled one. Witnesses now come from the finding's own evaluation alone.
 Not tried: a drop that fails on its disk. The next marking then finds another number of dropped claims, or the same claims as before.
 
+The same model then tried the rule that keeps a sighting which a young resolve leaves open. It did not reach joined findings, for old resolves either: a resolve of `y` listed the first and last
+sightings of `x`, a cut took the one between, and the joined open count fell from 1 to 0. A group with a resolve now keeps the `Reopeners` of its joint evaluation.
+No rule can help if the resolve comes after the drop, from a node that never had the sighting.
+`TestDroppedTextLeavesTheFramesAndTheDictionaries` now runs the retirement before its assertions, which are unchanged. The manual promises only that retirement, so the test is as strict about what it promises.
+
 Topic: Expiry
