@@ -55,11 +55,11 @@ func (h *home) loadGroup(v *View, of heldHome, end uint64) error {
 	added := x.claims[len(h.excerpt.claims):]
 	x.v, x.lists = nil, nil // which would hold the snapshot
 	h.excerpt = *x
-	return h.take(v, of.signerTable, end, func(fn func(*tally.Row) error) error {
+	return h.take(v, of.signerTable, end, func(fn func(*tally.Step) error) error {
 		for _, c := range added {
-			r, err := v.Index.Row(c.Seq)
+			s, err := v.Index.Step(c.Seq)
 			if err == nil {
-				err = fn(&r)
+				err = fn(&s)
 			}
 			if err != nil {
 				return err

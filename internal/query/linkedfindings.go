@@ -2,96 +2,99 @@ package query
 
 import (
 	"cmp"
-	"slices"
+	"sort"
 	"sync"
 
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
-// linkedFindings is the findings whose subjects have a link that may hold. The index's lists go by each finding's own
-// count, so a joined list needs these beside them. Readers keep it, so that a claim with no link costs the writer nothing.
-type linkedFindings struct {
-	mu              sync.Mutex
-	claims, dropped uint64
-	topics          map[tally.Topic]bool
-	findings        []uint64 // ascending; what a reader has been given never changes
-}
-
-// LinkedFindings lists every finding of which Linked is true, and perhaps some others.
-func (v *View) LinkedFindings() tally.Falling {
-	gather := sync.OnceValues(v.gatherLinked)
-	return func(from uint64, fn func(uint64) bool) error {
-		findings, err := gather()
-		if err != nil || len(findings) == 0 {
-			return err
-		}
-		return fallingOfSorted(findings)(min(from, v.Head.Claims-1), fn)
-	}
-}
-
-// OrLinked adds LinkedFindings to a list, if a threshold is Joined.
+// OrLinked adds to a list the linked findings whose groups could meet a threshold, if that is Joined.
 func (v *View) OrLinked(t Threshold, list tally.Falling) tally.Falling {
 	if !t.Joined || !v.Index.AnyBackedLink() {
 		return list
 	}
-	return tally.Union(list, v.LinkedFindings())
+	return tally.Union(list, v.LinkedReaching(t, v.Head.Claims))
 }
 
-// gatherLinked does not give up with its caller, or more links than a deadline allows for could never be listed.
-func (v *View) gatherLinked() (_ []uint64, err error) {
-	// To read so many rows costs about as much as to look up one subject.
-	const rowsForSubject = 256
-	c := &v.linked
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if v.Dropped < c.dropped {
-		c = new(linkedFindings)
+// LinkedReaching lists every linked finding whose group could meet a threshold among the claims below a seq, or fewer.
+func (v *View) LinkedReaching(t Threshold, end uint64) tally.Falling {
+	if t.Witnesses() <= 2 && t.MinMethods <= 1 { // as nearly every group could
+		return v.Index.LinkedFindings()
 	}
-	var added []uint64
-	seen := map[string]bool{}
-	addSubjects := func(subjects ...string) bool {
-		for _, subject := range subjects {
-			if !seen[subject] && err == nil {
-				seen[subject], c.topics[tally.TopicOfSubject(subject)] = true, true
-				added, err = v.AppendFindingsOf(added, subject)
+	read := sync.OnceValues(func() ([]groupBound, error) { return v.linked.at(v, end) })
+	return func(from uint64, fn func(uint64) bool) error {
+		bounds, err := read()
+		first := sort.Search(len(bounds), func(i int) bool { return bounds[i].finding <= from && bounds[i].finding < end })
+		for _, b := range bounds[first:] {
+			if int(b.own) >= t.Witnesses() && int(b.methods) >= t.MinMethods && !fn(b.finding) {
+				break
 			}
 		}
-		return err == nil
+		return err
 	}
-	var linkErr, rowErr error
-	if c.topics == nil || c.dropped != v.Dropped || v.Head.Claims > c.claims+rowsForSubject*uint64(len(c.topics)) {
-		c.claims, c.dropped, c.topics, c.findings = 0, v.Dropped, map[tally.Topic]bool{}, nil
-		linkErr = v.Index.EachBackedLink(func(l tally.Link) bool { return addSubjects(l.Lesser, l.Greater) })
-	} else if c.claims < v.Head.Claims {
-		linkErr = v.eachLinkSince(c.claims, addSubjects)
-		rowErr = v.Index.EachRow(c.claims, v.Head.Claims, func(r *tally.Row) bool {
-			if r.Starts() && c.topics[r.Topic()] {
-				added = append(added, r.Finding)
-			}
-			return true
-		})
-	}
-	if err = cmp.Or(err, linkErr, rowErr); err != nil {
-		c.topics = nil
-		return nil, err
-	}
-	if len(added) > 0 {
-		added = slices.Concat(c.findings, added)
-		slices.Sort(added)
-		c.findings = slices.Compact(added)
-	}
-	c.claims = max(c.claims, v.Head.Claims)
-	return c.findings, nil
 }
 
-// eachLinkSince calls fn with the subjects of the links that the claims from a seq on may have made hold, until it returns false.
-func (v *View) eachLinkSince(from uint64, fn func(subjects ...string) bool) (err error) {
-	listErr := v.Index.EachLinkChange(from, func(seq uint64) bool {
-		h, loadErr := v.Load(seq)
-		err = loadErr
-		return err == nil && (h.SameAs == "" || fn(h.Subject, h.SameAs))
+// groupBound is the most witnesses and methods that a linked finding's group can have: the sums over
+// the findings with its VerdictTag, in all the subjects that backed links connect with its own.
+type groupBound struct {
+	finding      uint64
+	own, methods uint32
+}
+
+// groupBounds keeps the latest that were read. Between drops they only grow, so they serve any earlier snapshot too.
+type groupBounds struct {
+	mu              sync.Mutex
+	claims, dropped uint64
+	newestFirst     []groupBound
+}
+
+func (c *groupBounds) at(v *View, end uint64) ([]groupBound, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.dropped == v.Dropped && c.claims >= end {
+		return c.newestFirst, nil
+	}
+	bounds, err := readGroupBounds(&v.Index)
+	if err != nil {
+		return nil, err
+	}
+	c.claims, c.dropped, c.newestFirst = v.Head.Claims, v.Dropped, bounds
+	return bounds, nil
+}
+
+func readGroupBounds(ix *tally.Index) (bounds []groupBound, err error) {
+	towards := map[tally.Topic]tally.Topic{}
+	root := func(topic tally.Topic) tally.Topic {
+		for next, more := towards[topic]; more; next, more = towards[topic] {
+			if further, skips := towards[next]; skips {
+				towards[topic] = further
+			}
+			topic = next
+		}
+		return topic
+	}
+	pairErr := ix.EachLinkedPair(func(a, b tally.Topic) {
+		if a, b = root(a), root(b); a != b {
+			towards[a] = b
+		}
 	})
-	return cmp.Or(err, listErr)
+	const most = 1 << 30 // so that no sum overflows
+	firstOf := map[uint64]int32{}
+	var firsts []int32 // for each finding, the place of the first in its group, which has the sums
+	err = ix.EachLinked(func(l tally.Linked) {
+		group := uint64(root(l.Topic))<<8 | uint64(l.Tag)
+		first, met := firstOf[group]
+		if !met {
+			first, firstOf[group] = int32(len(bounds)), int32(len(bounds))
+		}
+		bounds, firsts = append(bounds, groupBound{finding: l.Finding}), append(firsts, first)
+		sum := &bounds[first]
+		sum.own, sum.methods = min(sum.own+min(l.Own, most), most), min(sum.methods+min(l.Methods, most), most)
+	})
+	for i, first := range firsts {
+		bounds[i].own, bounds[i].methods = bounds[first].own, bounds[first].methods
+	}
+	return bounds, cmp.Or(err, pairErr)
 }
 
 // AppendFindingsOf appends the findings that are filed with a subject's. Some may be dead.

@@ -64,8 +64,8 @@ func (o order) of(l tally.Falling) bySortKey {
 }
 
 // reaching is the index's Reaching, for a list that may be put in order.
-func (v *View) reaching(count, cited int) tally.Falling {
-	return v.Index.ReachingWithBounds(count, cited, func(b tally.SortKey) { v.bound = b })
+func (v *View) reaching(t Threshold) tally.Falling {
+	return v.Index.Reaching(t.Least(), func(b tally.SortKey) { v.bound = b })
 }
 
 // shortList is all of a list's findings.

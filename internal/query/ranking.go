@@ -35,9 +35,6 @@ type rankKey struct {
 	// met. Once it is over, Surveyed is pause for as long as Count is listed from all of its band.
 	Surveyed uint64
 	Low, Top int64
-	// A joined ranking first goes over the linked findings below Unranked, so that no band above JoinedTop has to.
-	Unranked  uint64
-	JoinedTop int64
 }
 
 // byCount returns a page of the matches, highest count first.
@@ -52,9 +49,6 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 	if err == nil {
 		err = r.start(from)
 	}
-	if err == nil && r.Joined && narrow == nil {
-		err = r.rankLinked()
-	}
 	for err == nil && !r.ended && int(r.at.Count) >= r.MinCount && r.at.Count >= 0 {
 		low, candidates := 0, narrow
 		if narrow == nil {
@@ -68,7 +62,7 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 func (r *ranking) start(from []byte) error {
 	if len(from) == 0 {
 		r.records, _ = r.RecordsMark(r.SignerTable.Applied())
-		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp, Unranked: r.Head.Claims}
+		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp}
 		r.goTo(r.SignerTable.Len())
 		return nil
 	}
@@ -79,26 +73,6 @@ func (r *ranking) start(from []byte) error {
 	}
 	r.records, r.at.Count = records, min(r.at.Count, int64(r.SignerTable.Len()))
 	return nil
-}
-
-// rankLinked goes on with finding JoinedTop.
-func (r *ranking) rankLinked() (err error) {
-	if r.at.Unranked == 0 || !r.Index.AnyBackedLink() {
-		return nil
-	}
-	listErr := r.LinkedFindings()(r.at.Unranked-1, func(finding uint64) bool {
-		if !r.offer(pause) {
-			return false
-		}
-		var count int
-		count, err = r.rank(finding)
-		r.at.Unranked, r.at.JoinedTop = finding, max(r.at.JoinedTop, int64(count))
-		return err == nil
-	})
-	if !r.ended {
-		r.at.Unranked = 0
-	}
-	return cmp.Or(err, listErr)
 }
 
 // goTo passes over the counts above one.
@@ -136,11 +110,9 @@ func (r *ranking) band(high int) (low int, candidates tally.Falling) {
 	if low < 2 && r.search.Wanted() {
 		return low, r.searched(&r.search)
 	}
-	candidates = r.reaching(max(low, r.Witnesses()), r.MinCited)
-	if int64(low) > r.at.JoinedTop {
-		return low, candidates
-	}
-	return low, r.OrLinked(r.Threshold, candidates)
+	t := r.Threshold
+	t.MinCount = max(t.MinCount, low)
+	return low, r.OrLinked(t, r.reaching(t))
 }
 
 // listBand lists some of the counts from the present one down to another, and moves on past those.

@@ -20,7 +20,14 @@ type runNames struct {
 
 type runName struct {
 	digest claim.Digest
-	text   string // once it has been seen as a run
+	text   tally.RunRef // once it has been seen as a run
+}
+
+// noteText keeps the earliest reference, which the readers of earlier snapshots can follow too.
+func (n *runName) noteText(ref tally.RunRef) {
+	if n.text == 0 || ref != 0 && ref < n.text {
+		n.text = ref
+	}
 }
 
 // claimOf is number for a row.
@@ -37,29 +44,18 @@ func (n *runNames) number(v *View, s *tally.Step) (c counting.Claim, err error) 
 	if c = s.Claim; !c.States() { // a retraction or a resolve only notes its parent's run
 		return c, nil
 	}
-	c.Run, err = n.ofRun(v, s.Text)
-	report, reportErr := v.Index.Digest(s.ReportRef)
-	key, keyErr := v.Index.Digest(s.KeyRef)
-	c.Report, c.Key = n.of(report), n.of(key)
-	return c, cmp.Or(err, reportErr, keyErr)
-}
-
-func (n *runNames) ofRun(v *View, ref tally.RunRef) (uint32, error) {
-	switch ref {
-	case 0:
-		return 0, nil
-	case n.last:
-		return n.lastNumber, nil
+	repeated := s.Text != 0 && s.Text == n.last
+	if repeated && s.ReportRef == 0 && s.KeyRef == 0 {
+		c.Run = n.lastNumber
+		return c, nil
 	}
-	var room tally.RunText
-	text, err := v.Index.Run(ref, &room)
-	if err != nil {
-		return 0, err
+	names, err := v.Index.NamesOf(s)
+	c.Run, c.Report, c.Key = n.of(names[0]), n.of(names[1]), n.of(names[2])
+	if c.Run != 0 {
+		n.last, n.lastNumber = s.Text, c.Run
+		n.names[c.Run-1].noteText(s.Text)
 	}
-	run := string(text)
-	n.last, n.lastNumber = ref, n.of(claim.DigestOf(run))
-	n.names[n.lastNumber-1].text = run
-	return n.lastNumber, nil
+	return c, err
 }
 
 func (n *runNames) of(d claim.Digest) uint32 {
@@ -78,7 +74,11 @@ func (n *runNames) of(d claim.Digest) uint32 {
 	return number
 }
 
-func (n *runNames) name(number uint32) string { return n.names[number-1].text }
+// name returns the text of a run.
+func (n *runNames) name(v *View, number uint32) (string, error) {
+	text, err := v.Index.Run(n.names[number-1].text, new(tally.RunText))
+	return string(text), err
+}
 
 // compare orders numbers by their digests, with 0 first.
 func (n *runNames) compare(a, b uint32) int {

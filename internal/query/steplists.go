@@ -120,18 +120,9 @@ func (v *View) eachListOf(s *tally.Step, family listFamily, fn func(tally.StepLi
 	return err
 }
 
-// eachStep calls fn for a finding's steps in [from, to), in order, until it fails.
+// eachStep calls fn for a finding's steps in [from, to), in order, until it fails. Their sums may be left out.
 func (v *View) eachStep(finding, from, to uint64, fn func(*tally.Step) error) (err error) {
-	listErr := v.Index.EachInFinding(finding, from, func(r *tally.Row) bool {
-		if r.Seq >= to || r.Role == counting.Bystander {
-			return r.Seq < to
-		}
-		var s tally.Step
-		if s, err = v.Index.StepOf(r); err == nil {
-			err = fn(&s)
-		}
-		return err == nil
-	})
+	listErr := v.Index.EachStepIn(finding, from, to, func(s *tally.Step) bool { err = fn(s); return err == nil })
 	return cmp.Or(err, listErr)
 }
 

@@ -69,7 +69,7 @@ func (w *Watch) scanJoined(s *shift, candidates tally.Falling, exact bool, b *ba
 	}
 	others := w.widened.findings
 	if !exact && w.at.scan != scanOfDrop {
-		others = s.view.LinkedFindings()
+		others = s.view.LinkedReaching(w.query.Threshold, w.at.Claims)
 	}
 	return w.scan(tally.Union(candidates, others), b, func(finding uint64) error {
 		if linked, err := s.old.Linked(finding); err != nil {
@@ -84,7 +84,7 @@ func (w *Watch) scanJoined(s *shift, candidates tally.Falling, exact bool, b *ba
 // lessened lists the linked findings that a drop may have taken claims from.
 func (s *shift) lessened() tally.Falling {
 	return func(from uint64, fn func(uint64) bool) (err error) {
-		listErr := s.old.LinkedFindings()(from, func(finding uint64) bool {
+		listErr := s.old.Index.LinkedFindings()(from, func(finding uint64) bool {
 			var h tally.Head
 			h, err = s.view.Index.Head(finding)
 			return err == nil && (!h.Thinned() && !s.view.WasDropped(h.Representative) || fn(finding))

@@ -220,8 +220,11 @@ func (w *Writer) state(e *Entry, r *Row, run RunRef, trace counting.Trace) (err 
 	w.postSortKey(SortKey{s.Clock, e.finding.start(), r.Seq})
 	w.findingCount++
 	if e.Claim.SameAs != "" {
-		w.fileLink(r, &s)
+		if err := w.fileLink(r, &s); err != nil {
+			return err
+		}
 	}
+	w.postLinked(r.Seq, r.Topic(), &s.Sum, 0)
 	return w.file(e.read.filing, &s, &e.Claim)
 }
 
@@ -269,16 +272,23 @@ func (w *Writer) addStep(r *Row, s *Step) error {
 	}
 	w.applyKeys(r, &h, before, s)
 	w.updateEldest(r.Finding, &h, before, s)
+	methods := h.Methods
+	if err := w.applyMethod(r.Finding, &h, before, s); err != nil {
+		return err
+	}
 	r.note, h.LastStep = w.appendStep(r.Finding, s), r.Seq
 	w.postLevels(r.Finding, h.Eldest, &before.Sum, &s.Sum)
 	if h.Claims == 1 {
 		h.Topic = before.topic
 	}
+	if s.Role == counting.Own && (s.Grown == s.Seq || h.Methods > methods) {
+		w.postLinked(r.Finding, h.Topic, &s.Sum, h.Methods)
+	}
 	if err := w.join(r, &h, s); err != nil {
 		return err
 	}
 	if w.entry.Claim.SameAs != "" {
-		w.fileLink(r, s)
+		return w.fileLink(r, s)
 	} else if r.Role == counting.Retraction {
 		return w.applyRetractedLink(r, h.Topic)
 	}

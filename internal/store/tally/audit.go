@@ -154,7 +154,7 @@ func (a *Auditor) checkCoveringEntries(finding uint64, head Head, representative
 		a.expect(!coveringEntry.Whole, "its finding's cards hide that it has lost claims")
 		return nil
 	}
-	head.Last, head.Eldest, head.Start, head.Keyed = finding, Eldest{}, 0, 0
+	head.Last, head.Eldest, head.Start, head.Keyed, head.Methods = finding, Eldest{}, 0, 0, 0
 	if head.Claims == 1 {
 		head.Topic = coveringEntry.Head.Topic
 	}
@@ -162,7 +162,12 @@ func (a *Auditor) checkCoveringEntries(finding uint64, head Head, representative
 	listErr := a.w.EachStep(finding, &coveringEntry.Head, coveringEntry.Step, int(coveringEntry.Step.Steps), func(s *Step) bool {
 		var kept Step
 		kept, err = a.w.Step(s.Seq)
-		kept.topic = s.topic
+		if s.names != (Names{}) && err == nil {
+			var names Names
+			names, err = a.w.NamesOf(&kept)
+			a.expect(names == s.names || err != nil, "its finding's cards have other names than its steps")
+		}
+		kept.topic, kept.names = s.topic, s.names
 		if s.Cited.Size == 0 && s.Seq != head.LastStep {
 			kept.Previous, kept.Sum = 0, Sum{Steps: kept.Steps}
 		}
@@ -298,7 +303,7 @@ func (a *Auditor) checkStep(r *Row, h *ledger.Held, parents []Row) error {
 // checkFinding works a finding's head out again from its claims, and returns the clock of the eldest.
 func (a *Auditor) checkFinding(finding uint64, kept Head) (eldest uint64, err error) {
 	eldest = math.MaxUint64
-	want := Head{LastStep: finding, Representative: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start, Keyed: kept.Keyed}
+	want := Head{LastStep: finding, Representative: finding, Topic: kept.Topic, Eldest: kept.Eldest, Start: kept.Start, Keyed: kept.Keyed, Methods: kept.Methods}
 	listErr := a.w.eachUnder(&kept, finding, 0, func(r *Row) bool {
 		a.expect(r.Finding == finding, "its finding lists a stranger")
 		want.Claims, want.Relays, want.Last = want.Claims+1, want.Relays+bit(r.Kind == claim.Relay), r.Seq

@@ -18,7 +18,7 @@ import (
 // Rows and notes lie in the order of acceptance, so in a store that is larger than memory each
 // finding of a subject, and each step of a finding, would cost several disk reads. Covering entries repeat
 // them in the order of subjects. A finding's first claim leaves its covering entry in the subjects table, and each
-// later claim leaves one in the "cards" table. The writer reads neither.
+// later claim leaves one in the "cards" table. The writer reads them only to link a subject.
 
 // Topic names a subject in any letter case. Others may share it, which only costs their readers time.
 type Topic uint32
@@ -43,7 +43,7 @@ type CoveringEntry struct {
 	Subject, Verdict string
 	// BodyTag is 0 if there is a verdict.
 	BodyTag BodyTag
-	// Head and Step, which is the last, hold only if Whole. The head's Last, Eldest, Start and Keyed are left out.
+	// Head and Step, which is the last, hold only if Whole. The head's Last, Eldest, Start, Keyed and Methods are left out.
 	Head  Head
 	Step  Step
 	Whole bool
@@ -102,7 +102,7 @@ func (c *CoveringEntry) readFirst(t timeBase, filed string, finding uint64, valu
 
 // A later covering entry's key is the Topic, the finding and the step, both newest first. Bystanders share one covering entry, whose key ends before
 // any step. Its value is the head's Claims and Relays, or nothing once the finding is thinned. A step's has the
-// step and its Steps before those, and its Sum after them. Only the newest needs more than the first two: see trimCoveringEntry.
+// step, its Steps and perhaps its Names before those, and its Sum after them. Only the newest needs more than the first three: see trimCoveringEntry.
 const ofBystander = mostSeq
 
 func appendCoveringEntryKey(key []byte, topic Topic, finding, step uint64) []byte {
@@ -125,9 +125,9 @@ func parseCoveringEntryKey(key []byte) (finding, step uint64) {
 func topicOfCoveringEntry(key, _ []byte) uint64 { return uint64(topicIn(key)) }
 
 // putCoveringEntry writes the covering entry of the claim that has just joined a finding. A Bystander has no step.
-func (w *Writer) putCoveringEntry(r *Row, h *Head, s *Step) {
+func (w *Writer) putCoveringEntry(r *Row, h *Head, s *Step) error {
 	if h.Thinned() {
-		return
+		return nil
 	}
 	step := uint64(ofBystander)
 	if s != nil {
@@ -137,10 +137,14 @@ func (w *Writer) putCoveringEntry(r *Row, h *Head, s *Step) {
 	if s == nil {
 		w.scratch = appendNumbers(key, h.Claims, h.Relays)
 	} else {
-		w.scratch = appendNumbers(w.base.appendStep(key, s, false), s.Steps, h.Claims, h.Relays)
-		w.scratch = appendSparse(w.scratch, s.appendSum(make([]uint64, 0, sumNumbers), r.Finding)...)
+		b, err := w.appendNames(appendNumbers(w.base.appendStep(key, s, false), s.Steps), s)
+		if err != nil {
+			return err
+		}
+		w.scratch = appendSparse(appendNumbers(b, h.Claims, h.Relays), s.appendSum(make([]uint64, 0, sumNumbers), r.Finding)...)
 	}
 	w.coveringEntries.Put(w.scratch[:len(key)], w.scratch[len(key):])
+	return nil
 }
 
 // trimCoveringEntry shortens a step's covering entry that follows that of a later step of its finding.
@@ -226,8 +230,10 @@ func (t timeBase) readLaterStep(value []byte, seq uint64, s *Step) (rest []byte,
 	if rest, _, err = t.readStep(value, seq, s); err == nil {
 		rest, err = readNumbers(rest, steps[:])
 	}
-	s.Steps = steps[0]
-	return rest, err
+	if s.Steps = steps[0]; err != nil {
+		return nil, err
+	}
+	return s.readNames(rest)
 }
 
 func (c *CoveringEntry) readLater(t timeBase, step uint64, value []byte) (err error) {
@@ -279,29 +285,6 @@ func (ix *Index) EachCoveringEntry(filed string, from uint64, batch int, wanted 
 	})
 	if err = cmp.Or(err, scanErr); err == nil {
 		flush()
-	}
-	return err
-}
-
-// leastCovered is the fewest steps that cost less to read from covering entries than by their links.
-const leastCovered = 4
-
-// EachStep calls fn for the last so many steps up to one, newest first, until it returns false.
-// The finding must not be thinned. Of an earlier step's Previous and Sum, only Steps is sure to be set.
-func (ix *Index) EachStep(finding uint64, h *Head, s Step, n int, fn func(*Step) bool) (err error) {
-	more := fn(&s)
-	n--
-	if more && n >= leastCovered {
-		scanErr := ix.scanCoveringEntries(h.Topic, finding, s.Previous, finding, func(_, step uint64, value []byte) bool {
-			_, err = ix.base.readLaterStep(value, step, &s)
-			n, more = n-1, err == nil && fn(&s)
-			return more && n > 0
-		})
-		s.Previous, err = finding, cmp.Or(err, scanErr) // only the first step has no covering entry here
-	}
-	for ; more && n > 0 && err == nil; n-- {
-		s, err = ix.Step(s.Previous)
-		more = err == nil && fn(&s)
 	}
 	return err
 }

@@ -138,7 +138,7 @@ func (w *Writer) Repair(p *DropPlan, most int) (err error) {
 }
 
 // thin cuts a finding loose from its steps so far. The sets of its sum may lie in the
-// records of dropped claims, so it keeps copies, from which the next step follows.
+// records of dropped claims, so it keeps copies, from which the next step follows. Nor can that step compare its method with the last one's.
 func (w *Writer) thin(p *DropPlan, t thinning) error {
 	h, err := w.Head(t.finding)
 	if err != nil {
@@ -151,7 +151,7 @@ func (w *Writer) thin(p *DropPlan, t thinning) error {
 		}
 		own, errOwn := w.Graph.Members(last.Own)
 		cited, errCited := w.Graph.Members(last.Cited)
-		if err := cmp.Or(errOwn, errCited); err != nil {
+		if err := cmp.Or(errOwn, errCited, w.enterMethod(t.finding, &h, last.Method)); err != nil {
 			return err
 		}
 		w.heads.Put(baseKey(t.finding), appendSet(appendSet(nil, own), cited))

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"math"
 	"strings"
 )
@@ -16,6 +17,7 @@ const (
 	backedLink          // those that two enrolments or a curator have stated. No other can hold, so one agent cannot slow a walk.
 
 	linkChanges // the steps of those, under Topic 0
+	linkedPair  // those once more, under the lesser subject's Topic, with the greater's as the value
 )
 
 func (l linkList) prefix(topic Topic) []byte {
@@ -49,12 +51,20 @@ func (ix *Index) TopicOf(finding uint64, h *Head) (Topic, error) {
 func (r *Row) Topic() Topic { return Topic(r.link) }
 
 // fileLink is for an observation with a SameAs, once its step has its Sum.
-func (w *Writer) fileLink(r *Row, s *Step) {
+func (w *Writer) fileLink(r *Row, s *Step) error {
 	signerTable := &w.signers.SignerTable
 	lesser, greater := w.entry.Claim.Pair()
 	value := append(append([]byte(lesser), endOfSubject), greater...)
 	backed := s.Own.Size > 1 || signerTable.Curator(r.Signer) || signerTable.Name(r.Signer) == "" // whose record may prove it one
-	for _, topic := range []Topic{TopicOfSubject(lesser), TopicOfSubject(greater)} {
+	topics := [...]Topic{TopicOfSubject(lesser), TopicOfSubject(greater)}
+	if backed {
+		if err := cmp.Or(w.linkSubject(lesser), w.linkSubject(greater)); err != nil {
+			return err
+		}
+		w.links.Put(linkedPair.key(topics[0], r.Finding), topics[1].append(nil))
+		w.noteLinkChange(r.Seq)
+	}
+	for _, topic := range topics {
 		if r.Starts() {
 			w.links.Put(everyLink.key(topic, r.Finding), value)
 		}
@@ -62,9 +72,7 @@ func (w *Writer) fileLink(r *Row, s *Step) {
 			w.links.Put(backedLink.key(topic, r.Finding), value)
 		}
 	}
-	if backed {
-		w.noteLinkChange(r.Seq)
-	}
+	return nil
 }
 
 // applyRetractedLink is for a Retraction in any finding.
@@ -87,7 +95,8 @@ func (w *Writer) noteLinkChange(seq uint64) {
 func (w *Writer) loadLinks() (err error) {
 	w.linkedBelow = math.MaxUint64
 	w.linkedBelow, err = w.LinksSettled(w.Claims())
-	return err
+	w.linkedTopics = map[Topic]bool{}
+	return cmp.Or(err, w.EachLinkedPair(func(a, b Topic) { w.linkedTopics[a], w.linkedTopics[b] = true, true }))
 }
 
 func (ix *Index) scanLinks(list linkList, topic Topic, from uint64, fn func(seq uint64, value []byte) bool) error {

@@ -28,6 +28,8 @@ const (
 	listOfOwnSize    // the findings whose Own has reached a size; the value may bound the sort key
 	listOfCitedLevel // the findings whose Cited has, after their first claim
 	listOfFirstLevel // the blocks with findings whose Cited had with their first claim; the value lists them
+	listOfMethods    // the findings whose steps have come to name so many; the value is as in listOfOwnSize
+	listOfLinked     // see linked.go
 )
 
 // A posting's key is its list's kind and number, and then a seq. In listOfTags a tag comes between them.
@@ -99,20 +101,43 @@ func (w *Writer) postLevels(finding uint64, eldest Eldest, before, after *Sum) {
 // Falling calls fn for the findings of a list that are not above from, newest first, until it returns false.
 type Falling func(from uint64, fn func(finding uint64) bool) error
 
-// Reaching lists every finding that could have such a count and cited.
-func (ix *Index) Reaching(count, cited int) Falling {
-	return ix.ReachingWithBounds(count, cited, func(SortKey) {})
-}
+// Least is the numbers that a reader wants a finding to have.
+type Least struct{ Witnesses, Cited, Methods int }
 
-// ReachingWithBounds is Reaching. Just before it lists a finding, it may give note a Clock that none of that finding's sort keys exceeds.
-func (ix *Index) ReachingWithBounds(count, cited int, note func(SortKey)) Falling {
+// Reaching lists every finding that could have some numbers. Just before it lists one, it may give note a Clock that none of that finding's sort keys exceeds.
+func (ix *Index) Reaching(least Least, note func(SortKey)) Falling {
 	switch {
-	case Level(count) > 0:
-		return ix.posted(listOfOwnSize, count, note)
-	case Level(cited) > 0:
-		return either(ix.startedAt(Level(cited)), ix.posted(listOfCitedLevel, Level(cited), note))
+	case least.Methods > 1 && least.Methods >= least.Witnesses:
+		return ix.posted(listOfMethods, least.Methods, note)
+	case least.Methods > 1:
+		return both(ix.posted(listOfMethods, least.Methods, note), ix.posted(listOfOwnSize, least.Witnesses, note))
+	case Level(least.Witnesses) > 0:
+		return ix.posted(listOfOwnSize, least.Witnesses, note)
+	case Level(least.Cited) > 0:
+		return either(ix.startedAt(Level(least.Cited)), ix.posted(listOfCitedLevel, Level(least.Cited), note))
 	}
 	return ix.All()
+}
+
+// both lists what two lists have in common. Each skips to where the other has come, so it costs about as much as the shorter is long.
+func both(a, b Falling) Falling {
+	return func(from uint64, fn func(uint64) bool) error {
+		for asked, other, agreeing := a, b, 0; ; asked, other = other, asked {
+			next, found := from, false
+			if err := asked(from, func(finding uint64) bool { next, found = finding, true; return false }); err != nil || !found {
+				return err
+			}
+			if next != from {
+				from, agreeing = next, 0
+			}
+			if agreeing++; agreeing < 2 {
+				continue
+			} else if !fn(from) || from == 0 {
+				return nil
+			}
+			from, agreeing = from-1, 0
+		}
+	}
 }
 
 func (ix *Index) posted(kind listKind, level int, note func(SortKey)) Falling {

@@ -52,7 +52,7 @@ func ListOfName(name claim.Digest) StepList { return hashedList(name[:]) }
 func hashedList(hash []byte) StepList { return StepList(binary.BigEndian.Uint64(hash) | 1<<63) }
 
 // EachListOfStep calls fn with the lists that a step is in, but for those of its evidence. Its names may be zero.
-func EachListOfStep(c *counting.Claim, names [3]claim.Digest, fn func(StepList)) {
+func EachListOfStep(c *counting.Claim, names Names, fn func(StepList)) {
 	fn(ListOfSigner(c.Enrolment))
 	switch {
 	case c.Role == counting.Retraction:
@@ -119,8 +119,14 @@ func (w *Writer) listStep(r *Row, h *Head, s *Step) error {
 	return err
 }
 
-// NamesOf returns a step's run, report and key. Any may be zero.
-func (ix *Index) NamesOf(s *Step) (names [3]claim.Digest, err error) {
+// Names is a step's run, report and key. Any may be zero.
+type Names [3]claim.Digest
+
+// NamesOf returns a step's.
+func (ix *Index) NamesOf(s *Step) (names Names, err error) {
+	if s.names != (Names{}) {
+		return s.names, nil
+	}
 	if s.Text != 0 {
 		var room RunText
 		text, err := ix.Run(s.Text, &room)

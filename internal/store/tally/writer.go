@@ -40,7 +40,8 @@ type Writer struct {
 	Meter        Meter
 	signers      signerTable
 	findingCount uint64
-	citations    []citation // those of the last sheet
+	linkedTopics map[Topic]bool // see linked.go
+	citations    []citation     // those of the last sheet
 	ledger       *ledger.Writer
 	tip          ledger.Tip // as it was at the start of this turn
 
