@@ -100,7 +100,7 @@ func (s *server) getFinding(c *call, params *findingParams) (client.FindingDetai
 	if err != nil {
 		return client.FindingDetail{}, err
 	}
-	finding, witnesses, version, err := s.Queries.ReadFinding(id, params.Witnesses, params.Joined)
+	finding, witnesses, version, err := s.Queries.ReadFinding(c, id, params.Witnesses, params.Joined)
 	detail := client.FindingDetail{Finding: findingWith(finding, params.Joined), Version: s.versionOf(version), View: c.view()}
 	if params.Witnesses {
 		detail.Witnesses = mapped(witnesses, witnessOf)

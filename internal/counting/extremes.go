@@ -21,6 +21,10 @@ type class struct {
 	open      bool
 }
 
+func classOf(c *Claim, status Status, open bool) class {
+	return class{c.Enrolment, c.Method, c.Member, c.Role, status, open}
+}
+
 // Extremes has, for each class of observations, those of the lowest and the highest id, and of the earliest and the latest date.
 type Extremes map[class]*[4]Claim
 
@@ -58,6 +62,39 @@ func (e Extremes) seqs() map[uint64]bool {
 	return seqs
 }
 
+// SavedExtremes is those of one class, by their places among some claims. The claims tell the rest of the class.
+type SavedExtremes struct {
+	_      struct{} `cbor:",toarray"`
+	Status Status
+	Open   bool
+	Places [4]int
+}
+
+// Save takes claims in order of acceptance, among which are all the extremes.
+func (e Extremes) Save(claims []Claim) (saved []SavedExtremes) {
+	for of, extremes := range e {
+		s := SavedExtremes{Status: of.status, Open: of.open}
+		for i := range extremes {
+			s.Places[i], _ = slices.BinarySearchFunc(claims, extremes[i].Seq, func(c Claim, seq uint64) int { return cmp.Compare(c.Seq, seq) })
+		}
+		saved = append(saved, s)
+	}
+	return saved
+}
+
+// RestoreExtremes undoes Save.
+func RestoreExtremes(saved []SavedExtremes, claims []Claim) Extremes {
+	e := make(Extremes, len(saved))
+	for _, s := range saved {
+		extremes := new([4]Claim)
+		for i, place := range s.Places {
+			extremes[i] = claims[place]
+		}
+		e[classOf(&extremes[0], s.Status, s.Open)] = extremes
+	}
+	return e
+}
+
 // Fold is what a reader keeps of an evaluation's claims.
 type Fold struct {
 	// Kept says of each claim whether it stays.
@@ -87,7 +124,7 @@ func (r *Evaluation) Fold(former Extremes, wanted func(i int) bool, order Order)
 		if !c.States() || c.Derives() || groups.of[i] != 0 && concluded[groups.of[i]] {
 			f.Kept[i] = true
 		} else if f.Kept[i] = wanted(i); wasExtreme[c.Seq] || !f.Kept[i] {
-			f.Extremes.add(class{c.Enrolment, c.Method, c.Member, c.Role, s.status, s.open}, c, order)
+			f.Extremes.add(classOf(c, s.status, s.open), c, order)
 		}
 	}
 	f.keepGroups(r.claims, groups)

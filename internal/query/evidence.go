@@ -2,14 +2,12 @@ package query
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/blocklog"
@@ -118,37 +116,23 @@ func (d *Weighing) allPieces() ([]piece, error) {
 	return d.pieces[:sort.Search(len(d.pieces), func(i int) bool { return int(d.pieces[i].claim) >= len(d.claims) })], err
 }
 
-// A busy finding's claims are read from the log by up to mostReaders goroutines, each taking a share at a time.
-const mostReaders, share = 8, 1024
-
 // eachBatch calls fn, in order, with the pieces of the claims from one on, and the end of
 // those read so far, until it returns false. For a search, it gives only pieces that may matter, and no endings.
 func (d *Weighing) eachBatch(from int, among *giverSearch, fn func(pieces []piece, end int) bool) error {
-	var shares [mostReaders][]piece
-	for n := len(d.claims); from < n; from += mostReaders * share {
-		readers := min((n-from+share-1)/share, mostReaders)
-		end := func(i int) int { return min(from+(i+1)*share, n) }
-		read := func(i int) (err error) {
-			r, pieces := pieceReader{log: d.v.ReusingReader()}, shares[i][:0]
-			for c := from + i*share; c < end(i) && err == nil; c++ {
-				pieces, err = r.appendPieces(pieces, d.claims, int32(c), among)
+	const batch = 8 << 10
+	for ; from < len(d.claims); from += batch {
+		n := min(batch, len(d.claims)-from)
+		shares := make([][]piece, (n+readerShare-1)/readerShare)
+		err := d.v.sideBySide(n, func(log ledger.Reader, first, end int) (err error) {
+			r, pieces := pieceReader{log: log}, &shares[first/readerShare]
+			for c := from + first; c < from+end && err == nil; c++ {
+				*pieces, err = r.appendPieces(*pieces, d.claims, int32(c), among)
 			}
-			shares[i] = pieces
 			return err
-		}
-		var others errgroup.Group
-		for i := 1; i < readers; i++ {
-			others.Go(func() error { return read(i) })
-		}
-		if err := errors.Join(read(0), others.Wait()); err != nil {
+		})
+		if err != nil || !fn(slices.Concat(shares...), from+n) {
 			return err
-		}
-		for i := range readers {
-			if !fn(shares[i], end(i)) {
-				return nil
-			}
-		}
-		if err := d.v.Ctx.Err(); err != nil {
+		} else if err := d.v.Ctx.Err(); err != nil {
 			return err
 		}
 	}

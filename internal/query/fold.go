@@ -34,6 +34,7 @@ type fold struct {
 	resolves  []counting.Claim // with their retractions. While it omits any step, no more can be appended.
 
 	kept      int   // the claims that it had at first
+	unsaved   int   // the steps that it and those before it have read since one was saved
 	namesDone int   // no omitted step has one of the first so many names
 	walks     walks // finds the names beneath new conclusions
 }
@@ -202,9 +203,10 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 		return nil, err
 	}
 	f := &folder{excerpt: x, signerTable: signerTable, visit: visit, steps: map[uint32]int{}}
-	from := uint64(0)
+	from, unsaved := uint64(0), 0
 	if base != nil {
 		from = f.startFrom(base)
+		unsaved = base.fold.unsaved - base.fold.kept
 	}
 	if err = f.takeNew(parts, from); err == nil {
 		err = f.takeStale()
@@ -219,6 +221,7 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 	made := &fold{
 		from: end, next: end, signerTable: *signerTable, edition: v.Tally.Edition,
 		extremes: f.Extremes, guards: f.Guards, omitted: f.steps, kept: len(f.claims), namesDone: len(f.runs.names),
+		unsaved: unsaved + int(f.judged.Len()),
 	}
 	for enrolment := range made.omitted {
 		made.entangled.Add(signerTable.Origin(enrolment))

@@ -2,8 +2,10 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
@@ -30,12 +32,36 @@ func (v *View) anyLarge(parts []*Stage) bool {
 // foldsOf returns the step cache that has some findings' folds.
 func (v *View) foldsOf(key uint64, parts []*Stage) *StepCache {
 	v.foldCaches.forgetStale(v.Tip)
-	dropped := uint64(0)
-	if len(parts) > 1 || parts[0].Head.Thinned() {
-		dropped = v.Dropped + 1
-	}
-	return v.foldCaches.get(key, dropped)
+	return v.foldCaches.get(key, v.droppedOf(parts))
 }
+
+// droppedOf returns that of the step cache of some findings.
+func (v *View) droppedOf(parts []*Stage) uint64 {
+	if len(parts) > 1 || parts[0].Head.Thinned() {
+		return v.Dropped + 1
+	}
+	return 0
+}
+
+// mostFoldWait is how long a reader with a deadline waits for another's fold. That may take a minute, and
+// each who waits has one of the node's few turns at reading, which readers of other findings need too.
+const mostFoldWait = time.Second
+
+// lockFolds returns context.DeadlineExceeded for a reader who gives up.
+func (d *StepCache) lockFolds(ctx context.Context) error {
+	var timeout <-chan time.Time
+	if _, has := ctx.Deadline(); has {
+		timeout = time.After(mostFoldWait)
+	}
+	select {
+	case d.folding <- struct{}{}:
+		return nil
+	case <-timeout:
+		return context.DeadlineExceeded
+	}
+}
+
+func (d *StepCache) unlockFolds() { <-d.folding }
 
 // foldedSince reports whether a reader of a later moment has folded a finding. More readers than there are folds would push out each other's.
 func (v *View) foldedSince(s *Stage) bool {
@@ -43,20 +69,32 @@ func (v *View) foldedSince(s *Stage) bool {
 		return false
 	}
 	all := v.foldsOf(s.Number, []*Stage{s})
-	all.mu.Lock()
-	defer all.mu.Unlock()
+	if all.lockFolds(v.Ctx) != nil {
+		return true
+	}
+	defer all.unlockFolds()
 	return slices.ContainsFunc(all.folds, func(d *StepCache) bool { return d.fold.from > s.End })
 }
 
 // withFolded calls fn with a folded step cache of some findings' steps below a seq. It is kept under a key.
 func (v *View) withFolded(key uint64, parts []*Stage, end uint64, signerTable *counting.SignerTable, fn func(*StepCache) error) error {
 	all := v.foldsOf(key, parts)
-	all.mu.Lock()
-	defer all.mu.Unlock()
+	if err := all.lockFolds(v.Ctx); err != nil {
+		return err
+	}
+	defer all.unlockFolds()
+	if all.slots == nil {
+		if err := all.restoreFolds(v, parts); err != nil {
+			return err
+		}
+	}
 	d, err := all.folds.at(v, parts, end, signerTable)
 	if err == nil && len(parts) == 1 && parts[0].Head.Thinned() {
 		err = all.countMessages(v, parts[0].Number)
 		d.members, d.relays = all.members, all.relays
+	}
+	if err == nil && signerTable == v.SignerTable {
+		err = all.saveIfDue(v, d)
 	}
 	if err == nil {
 		err = fn(d)

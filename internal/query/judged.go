@@ -24,14 +24,9 @@ func (v *View) MayMatch(w *Wording, floor uint64) tally.Falling {
 		} else if v.Head.Claims-floor < few {
 			return v.eachStarting(w.prefix, list, from, floor, fn)
 		}
-		var findings []uint64
-		err := w.eachWithPrefix(v, "", func(e tally.SubjectEntry) bool {
-			findings = append(findings, e.Finding())
-			return len(findings) < few
-		})
-		if err != nil {
+		if findings, all, err := v.WithPrefix(w, few); err != nil {
 			return err
-		} else if len(findings) < few {
+		} else if all {
 			return FallingOf(findings)(from, fn)
 		}
 		return v.eachStarting(w.prefix, list, from, floor, fn)

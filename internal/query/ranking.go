@@ -182,7 +182,7 @@ func (r *ranking) offer(finding uint64) bool {
 	return !r.ended
 }
 
-// rank returns the count that a finding is ranked by, or noMatch. It leaves the filters on text, which take longest, to pickRanked.
+// rank returns the count that a finding is ranked by, or noMatch. It may leave the filters on text to pickRanked.
 func (r *ranking) rank(finding uint64) (count int, err error) {
 	count = noMatch
 	if finding < r.at.Claims {

@@ -21,7 +21,7 @@ func (v *View) searched(s *search.Words) tally.Falling {
 		named, round, more := s.Named, 2, true
 		flush := func(floor uint64) bool {
 			var found []uint64
-			found, err = s.InBlocks(v.Index, blocks)
+			found, err = v.barren.search(v, s, blocks)
 			if floor > 0 {
 				found = append(found, floor)
 			}

@@ -8,6 +8,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -90,10 +91,20 @@ func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, e
 		place uint16
 	}
 	var entries []entry
-	e := new(earlyLists)
-	for i := 0; i < len(steps) && err == nil; i++ {
-		e.steps = append(e.steps, tally.Listed{Clock: steps[i].Clock, Seq: steps[i].Seq})
-		err = v.eachListOf(&steps[i], family, func(list tally.StepList) { entries = append(entries, entry{list, uint16(i)}) })
+	var mu sync.Mutex
+	err = cmp.Or(err, v.sideBySide(len(steps), func(log ledger.Reader, from, to int) (err error) {
+		var own []entry
+		for i := from; i < to && err == nil; i++ {
+			err = v.eachListOf(log, &steps[i], family, func(list tally.StepList) { own = append(own, entry{list, uint16(i)}) })
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		entries = append(entries, own...)
+		return err
+	}))
+	e := &earlyLists{steps: make([]tally.Listed, len(steps))}
+	for i := range steps {
+		e.steps[i] = tally.Listed{Clock: steps[i].Clock, Seq: steps[i].Seq}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.place, b.place)) })
 	entries = slices.Compact(entries)
@@ -105,13 +116,13 @@ func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, e
 }
 
 // eachListOf calls fn with those of a family's lists that a step belongs in.
-func (v *View) eachListOf(s *tally.Step, family listFamily, fn func(tally.StepList)) error {
+func (v *View) eachListOf(log ledger.Reader, s *tally.Step, family listFamily, fn func(tally.StepList)) error {
 	names, err := v.Index.NamesOf(s)
 	if err != nil || family == listsOfSteps {
 		tally.EachListOfStep(&s.Claim, names, fn)
 		return err
 	}
-	h, err := v.Load(s.Seq)
+	h, err := log.Load(s.Seq)
 	if family == listsOfEvidence {
 		tally.EachListOfEvidence(&s.Claim, h.Evidence, names[0], fn)
 	} else {

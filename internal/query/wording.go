@@ -32,6 +32,9 @@ func NewWording(subject, prefix, verdict string, links bool) Wording {
 	return w
 }
 
+// FiltersText reports whether there is a prefix or a verdict.
+func (w *Wording) FiltersText() bool { return w.prefix != "" || w.HasVerdict }
+
 func (w *Wording) Matches(f *Finding) bool {
 	return (w.Links || f.SameAs == "") && (!w.hasSubject || f.Subject == w.subject || f.SameAs != "" && f.SameAs == w.subject || claim.NormalSubject(f.Subject) == w.subject) &&
 		(!w.HasVerdict || f.Verdict == w.Verdict || claim.NormalVerdict(f.Verdict) == w.Verdict) &&
@@ -57,6 +60,18 @@ func (w *Wording) Admits(s *Spelling) bool {
 // starts reports whether a subject in today's spelling has the prefix, which may end within an id that is signed in upper case.
 func (w *Wording) starts(subject string) bool {
 	return strings.HasPrefix(subject, w.spelt) || strings.HasPrefix(subject, w.prefix)
+}
+
+// WithPrefix returns the findings that could have a wording's prefix, and whether that is all: it must have one, and they must be fewer than most.
+func (v *View) WithPrefix(w *Wording, most int) (findings []uint64, all bool, err error) {
+	if w.prefix == "" {
+		return nil, false, nil
+	}
+	err = w.eachWithPrefix(v, "", func(e tally.SubjectEntry) bool {
+		findings = append(findings, e.Finding())
+		return len(findings) < most
+	})
+	return findings, len(findings) < most, err
 }
 
 // eachWithPrefix calls fn, by filed subject and from one on, for the findings that could have the prefix. One that

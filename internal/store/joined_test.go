@@ -133,7 +133,7 @@ func TestAJoinedVersionGrowsWhenAGroupParts(t *testing.T) {
 	s := w.open(disktest.New())
 	first, near := w.observe(0, "a"), w.link(1, "a", "b")
 	version := func() (int, query.Version) {
-		f, _, version, err := s.reads().ReadFinding(first.Finding(), false, true)
+		f, _, version, err := s.reads().ReadFinding(t.Context(), first.Finding(), false, true)
 		must(t, err)
 		return f.Joined().Count, version
 	}

@@ -92,3 +92,73 @@ func TestFindingsOfOneClockComeInOrderOfID(t *testing.T) {
 	}
 	w.equal("the order", slices.Equal(got, want), true)
 }
+
+func TestAThresholdOfMethodsOrOfAGroupReadsNoFindingThatCannotMeetIt(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	say := func(by int, subject, method string) {
+		w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "crashes", Method: method})
+	}
+	link := func(a, b string) {
+		for by := range 2 {
+			w.make(w.enrolments[by], claim.Claim{Kind: claim.Observe, Subject: a, SameAs: b})
+		}
+	}
+	// One group is linked before its last finding comes, and grows after a restart.
+	say(0, "group a", "afl")
+	link("group a", "group b")
+	for by, method := range []string{"afl", "gdb", "asan"} {
+		say(by, "three", method)
+	}
+	for i := range 500 {
+		for by := range 3 {
+			say(by, fmt.Sprint("two ", i), []string{"afl", "gdb"}[by%2])
+		}
+		say(0, fmt.Sprint("left ", i), "afl")
+		say(1, fmt.Sprint("right ", i), "gdb")
+		link(fmt.Sprint("left ", i), fmt.Sprint("right ", i))
+	}
+	for by := 1; by < 4; by++ {
+		say(by, "group b", fmt.Sprint("tool ", by))
+	}
+	for part := range slices.Chunk(w.claims, len(w.claims)-3) {
+		s := w.open(fs)
+		ingest(t, s, part...)
+		must(t, s.Close())
+	}
+	for q, want := range map[FindingQuery][]string{
+		{MinMethods: 3}:               {"group b", "three"},
+		{MinMethods: 3, MinCount: 4}:  nil,
+		{MinMethods: 4, Joined: true}: {"group a"},
+		{MinCount: 4, Joined: true}:   {"group a"},
+	} {
+		subjects, reads := w.coldFindings(t, fs, q)
+		w.equal(fmt.Sprintf("what %+v finds", q), subjects, want)
+		if reads > 100 {
+			t.Errorf("%+v took %d reads", q, reads)
+		}
+	}
+}
+
+func TestASearchReadsInVainOnlyOnce(t *testing.T) {
+	w, fs := newWorld(t, 1, 1), disktest.New()
+	w.observe(0, "overflow after a double-free")
+	for i := range 3000 { // about 200 blocks, each with both words
+		w.observe(0, fmt.Sprint([]string{"overflow ", "double-free "}[i%2], strings.Repeat(fmt.Sprintf("%x", uint32(i)*2654435761), 100)))
+	}
+	s := w.open(fs)
+	ingest(t, s, w.claims...)
+	must(t, s.Close())
+	s, reads := countReads(t, fs, w.options(fs))
+	search := func(matches int) int64 {
+		reads.Store(0)
+		found, _, err := s.Findings(t.Context(), FindingQuery{Search: "overflow double-free"})
+		must(t, err)
+		w.equal("the matches", len(found), matches)
+		return reads.Load()
+	}
+	first := search(1)
+	ingest(t, s, w.observe(0, "a double-free after an overflow")) // in the open block, which was read in vain too
+	if again := search(2); again > first/2 {
+		t.Fatalf("it took %d reads, and then %d", first, again)
+	}
+}

@@ -80,11 +80,11 @@ func (s *Store) Finding(id claim.FindingID) (query.Finding, []query.Witness, err
 }
 
 func (s *Store) VersionedFinding(id claim.FindingID) (query.Finding, []query.Witness, query.Version, error) {
-	return s.reads().ReadFinding(id, true, false)
+	return s.reads().ReadFinding(context.Background(), id, true, false)
 }
 
 func (s *Store) FindingNumbers(id claim.FindingID) (query.Finding, query.Version, error) {
-	f, _, version, err := s.reads().ReadFinding(id, false, false)
+	f, _, version, err := s.reads().ReadFinding(context.Background(), id, false, false)
 	return f, version, err
 }
 

@@ -4,6 +4,7 @@ package search
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -55,6 +56,9 @@ func Parse(text string) (s Words) {
 
 func fold(text string) []byte { return tally.AppendFolded(nil, []byte(claim.NormalSubject(text))) }
 
+// String is the same only for searches with the same words.
+func (s *Words) String() string { return fmt.Sprintf("%q", s.words) }
+
 func (s *Words) Wanted() bool { return len(s.words) > 0 }
 
 func (s *Words) Matches(subject, verdict string, finding uint64) bool {
@@ -65,15 +69,15 @@ func (s *Words) holds(folded []byte) bool {
 	return !slices.ContainsFunc(s.words, func(word []byte) bool { return !bytes.Contains(folded, word) })
 }
 
-// InBlocks returns the matches in some blocks, whose memory it uses. It leaves a core to the rest of the node.
-func (s *Words) InBlocks(ix tally.Index, blocks []tally.Shelved) (found []uint64, err error) {
+// InBlocks returns the matches in some blocks, whose memory it uses, and the closed blocks that it read in vain. It leaves a core to the rest of the node.
+func (s *Words) InBlocks(ix tally.Index, blocks []tally.Shelved) (found, inVain []uint64, err error) {
 	const blocksForAWorker, mostWorkers = 32, 8
 	if s.probes == nil {
 		s.probes = tally.ProbesOf(s.words)
 	}
 	wanted, err := ix.MayHold(blocks, s.probes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var mu sync.Mutex
 	var next atomic.Int64
@@ -81,20 +85,23 @@ func (s *Words) InBlocks(ix tally.Index, blocks []tally.Shelved) (found []uint64
 	for range min(len(wanted), max(1, min(len(wanted)/blocksForAWorker, runtime.GOMAXPROCS(0)-1, mostWorkers))) {
 		workers.Go(func() {
 			var room tally.BlockRoom
-			var own []uint64
+			var own, ownInVain []uint64
 			var readErr error
 			for i := int(next.Add(1) - 1); i < len(wanted) && readErr == nil; i = int(next.Add(1) - 1) {
 				var b tally.Block
 				b, readErr = ix.Block(wanted[i].Block, &room)
-				own = s.appendMatches(own, b)
+				had := len(own)
+				if own = s.appendMatches(own, b); len(own) == had && readErr == nil && ix.Closed(wanted[i].Block) {
+					ownInVain = append(ownInVain, wanted[i].Block)
+				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			found, err = append(found, own...), cmp.Or(err, readErr)
+			found, inVain, err = append(found, own...), append(inVain, ownInVain...), cmp.Or(err, readErr)
 		})
 	}
 	workers.Wait()
-	return found, err
+	return found, inVain, err
 }
 
 func (s *Words) appendMatches(found []uint64, b tally.Block) []uint64 {

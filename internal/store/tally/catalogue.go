@@ -162,8 +162,8 @@ func (ix *Index) startedAt(level int) Falling {
 	}
 }
 
-// closed reports whether a block will get no more entries.
-func (ix *Index) closed(block uint64) bool { return ix.tail.empty() || block != ix.tail.first }
+// Closed reports whether a block will get no more entries.
+func (ix *Index) Closed(block uint64) bool { return ix.tail.empty() || block != ix.tail.first }
 
 // BlockRoom is the memory of one Block at a time.
 type BlockRoom struct{ stored, subjects []byte }
@@ -171,7 +171,7 @@ type BlockRoom struct{ stored, subjects []byte }
 // Block returns a block. One that has been swept away is empty.
 func (ix *Index) Block(block uint64, room *BlockRoom) (Block, error) {
 	b, err := ix.storedBlock(block, room)
-	if err != nil || !ix.closed(block) {
+	if err != nil || !ix.Closed(block) {
 		return b, err
 	}
 	place := slices.Index(ix.shelf, block)
@@ -185,7 +185,7 @@ func (ix *Index) Block(block uint64, room *BlockRoom) (Block, error) {
 
 // storedBlock is Block, but leaves the subjects of a closed one compressed.
 func (ix *Index) storedBlock(block uint64, room *BlockRoom) (b Block, err error) {
-	if !ix.closed(block) {
+	if !ix.Closed(block) {
 		return ix.tail.Block, nil
 	}
 	var found bool

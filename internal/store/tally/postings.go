@@ -110,7 +110,7 @@ func (ix *Index) Reaching(least Least, note func(SortKey)) Falling {
 	case least.Methods > 1 && least.Methods >= least.Witnesses:
 		return ix.posted(listOfMethods, least.Methods, note)
 	case least.Methods > 1:
-		return both(ix.posted(listOfMethods, least.Methods, note), ix.posted(listOfOwnSize, least.Witnesses, note))
+		return Both(ix.posted(listOfMethods, least.Methods, note), ix.posted(listOfOwnSize, least.Witnesses, note))
 	case Level(least.Witnesses) > 0:
 		return ix.posted(listOfOwnSize, least.Witnesses, note)
 	case Level(least.Cited) > 0:
@@ -119,8 +119,8 @@ func (ix *Index) Reaching(least Least, note func(SortKey)) Falling {
 	return ix.All()
 }
 
-// both lists what two lists have in common. Each skips to where the other has come, so it costs about as much as the shorter is long.
-func both(a, b Falling) Falling {
+// Both lists what two lists have in common. Each skips to where the other has come, so it costs about as much as the shorter is long.
+func Both(a, b Falling) Falling {
 	return func(from uint64, fn func(uint64) bool) error {
 		for asked, other, agreeing := a, b, 0; ; asked, other = other, asked {
 			next, found := from, false

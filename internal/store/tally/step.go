@@ -16,7 +16,7 @@ type Step struct {
 	Previous          uint64 // the seq of the step before; 0 in the first
 	Sum
 
-	topic Topic  // of a first step that was read from its row
+	topic Topic // of a first step that was read from its row
 	names Names // of one that was read from a covering entry which has them
 }
 

@@ -53,7 +53,7 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 	switch table {
 	case "findings":
 		return index.Unless(func(_, value []byte) bool { return dead(findingIn(value)) })
-	case "heads", "runs":
+	case "heads", "runs", "folds":
 		return index.Unless(func(key, _ []byte) bool { return dead(seqOfKey(key)) })
 	case "subjects":
 		return index.Unless(func(key, _ []byte) bool { return dead(findingOfSubjectKey(key)) })
@@ -99,7 +99,7 @@ func (t *Tracer) Sifter(p Pinned, table string) index.Sifter {
 			case listOfFirstLevel:
 				return value, slices.ContainsFunc(findingsAfter(nil, seq, value), func(finding uint64) bool { return !dead(finding) })
 			case listOfBlocks, listOfVerdict:
-				return value, !ix.held.WasDropped(seq) || !ix.closed(seq) || living.mayHave(listedBlock{kind, number, seq})
+				return value, !ix.held.WasDropped(seq) || !ix.Closed(seq) || living.mayHave(listedBlock{kind, number, seq})
 			}
 			return value, !dead(seq)
 		}
