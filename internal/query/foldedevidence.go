@@ -57,7 +57,11 @@ func (d *StepCache) OwnEvidence(v *View, s *Stage, r *Evaluation, signerTable *c
 	if e.lists, err = v.listsOf(s.Number, listsOfEvidence); err != nil {
 		return 0, err
 	}
-	for origin := range r.Witnesses() {
+	witnesses := r.Witnesses()
+	if len(known.byOrigin) == 0 { // a witness's first claim mostly has such a piece
+		v.prefetch(slices.Sorted(maps.Values(witnesses)), v.touchClaim)
+	}
+	for origin := range witnesses {
 		own, found := known.byOrigin[origin]
 		if found && d.holds(own.Seq) { // the status of an omitted claim never changes
 			found = r.Status(d.below(own.Seq)) == counting.Stands

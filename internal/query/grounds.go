@@ -48,6 +48,7 @@ func (v *View) checkGroundsAt(f *Finding, s *Stage) error {
 		f.CitedUnchecked = true
 		return nil
 	}
+	v.prefetch(derivations, v.touchRoots)
 	anchors := make([]lineage.Anchor, len(derivations))
 	for i, seq := range derivations {
 		row, err := v.Index.Row(seq)

@@ -119,24 +119,35 @@ func (ix *Index) Reaching(least Least, note func(SortKey)) Falling {
 	return ix.All()
 }
 
-// Both lists what two lists have in common. Each skips to where the other has come, so it costs about as much as the shorter is long.
+// Both lists what two lists have in common. It reads all of the first, and skips whatever long stretches of the second it can.
 func Both(a, b Falling) Falling {
-	return func(from uint64, fn func(uint64) bool) error {
-		for asked, other, agreeing := a, b, 0; ; asked, other = other, asked {
-			next, found := from, false
-			if err := asked(from, func(finding uint64) bool { next, found = finding, true; return false }); err != nil || !found {
-				return err
+	const mostPassed, mostAtOnce = 512, 4096 // to pass so many costs about as much as to start a list again
+	return func(from uint64, fn func(uint64) bool) (err error) {
+		var wanted []uint64
+		more, atOnce := true, 16
+		meet := func() bool {
+			for rest := wanted; more && len(rest) > 0 && err == nil; {
+				passed, ended := 0, true
+				err = b(rest[0], func(finding uint64) bool {
+					for passed++; len(rest) > 0 && rest[0] >= finding; rest, passed = rest[1:], 0 {
+						more = rest[0] != finding || fn(finding)
+					}
+					ended = more && len(rest) > 0 && passed < mostPassed
+					return ended
+				})
+				more = more && !ended
 			}
-			if next != from {
-				from, agreeing = next, 0
-			}
-			if agreeing++; agreeing < 2 {
-				continue
-			} else if !fn(from) || from == 0 {
-				return nil
-			}
-			from, agreeing = from-1, 0
+			wanted, atOnce = wanted[:0], min(2*atOnce, mostAtOnce)
+			return more && err == nil
 		}
+		listErr := a(from, func(finding uint64) bool {
+			wanted = append(wanted, finding)
+			return len(wanted) < atOnce || meet()
+		})
+		if listErr == nil {
+			meet()
+		}
+		return cmp.Or(err, listErr)
 	}
 }
 
