@@ -36,9 +36,14 @@ func TestAStoreThatStartsFromSavedFoldsAnswersAsOneThatFoldsNothing(t *testing.T
 			plain := &twin{Store: w.open(disktest.New())}
 			w.largeAfter = pick[uint64](w.rng, 8, 17, 30)
 			folding, saved := &twin{Store: idle(w.open(fs))}, 0
+			sighters := len(w.enrolments)
 			for round := range 24 {
 				from := len(w.claims)
-				w.rerun(pick(w.rng, 1, 10, 200, 600))
+				w.rerun(pick(w.rng, 1, 10, 200, 600), sighters)
+				w.copySome(w.claims[from:])
+				if from > 0 {
+					w.forestall(w.claims[:from])
+				}
 				for range w.rng.IntN(6) {
 					w.reportEither()
 				}
@@ -57,7 +62,6 @@ func TestAStoreThatStartsFromSavedFoldsAnswersAsOneThatFoldsNothing(t *testing.T
 					fs = pick(w.rng, fs.Kill(), fs.Crash(w.rng))
 					folding.Store = idle(w.open(fs))
 					ingest(t, folding.Store, w.claims...) // which a power cut may have taken
-					w.sameLines("reads after a start", folding.reads(t), plain.reads(t))
 				}
 			}
 			w.equal("some folds were saved", saved > 0, true)
@@ -65,18 +69,47 @@ func TestAStoreThatStartsFromSavedFoldsAnswersAsOneThatFoldsNothing(t *testing.T
 	}
 }
 
-// rerun adds sightings that bear on no other.
-func (w *world) rerun(n int) {
+// rerun adds sightings by the first so many enrolments, which bear on no other.
+func (w *world) rerun(n, enrolments int) {
 	for range n {
-		w.saw(w.rng.IntN(len(w.enrolments)), pick(w.rng, "x", "x", "x", "y"), fmt.Sprint(len(w.claims)+w.elapsed))
+		w.saw(w.rng.IntN(enrolments), pick(w.rng, "x", "x", "x", "y"), fmt.Sprint(len(w.claims)+w.elapsed))
+	}
+}
+
+// copySome has a new origin repeat some sightings. It counts only if one of their originals is withdrawn.
+func (w *world) copySome(sightings []*made) {
+	if len(sightings) < 200 {
+		return
+	}
+	copier := w.enrol(fmt.Sprint("copier-", len(w.enrolments)))
+	for _, m := range sightings[:100] {
+		w.make(copier, claim.Claim{Kind: claim.Observe, Subject: m.Subject, Verdict: m.Verdict, Run: m.Run})
+	}
+}
+
+// forestall makes a copy of an origin's first sighting that is not yet one, which a fold has among its extremes.
+func (w *world) forestall(earlier []*made) {
+	origin, users := pick(w.rng, earlier...).by.Origin, map[string]int{}
+	for _, m := range earlier {
+		users[m.Run] += query.Bit(m.by.Origin == "early")
+	}
+	for _, m := range earlier {
+		if m.by.Origin == origin && m.Kind == claim.Observe && m.Subject == "x" && m.Run != "" && users[m.Run] == 0 {
+			w.make(w.enrol("early"), claim.Claim{Kind: claim.Observe, Subject: m.Subject, Verdict: m.Verdict, Run: m.Run, At: m.At - 1})
+			return
+		}
 	}
 }
 
 // disturb may give some stores a record, or have them drop the same sightings.
 func (w *world) disturb(t *testing.T, stores ...*Store) {
-	switch w.rng.IntN(8) {
-	case 0:
-		w.withdraw()
+	switch roll := w.rng.IntN(8); roll {
+	case 0, 2, 3:
+		if m := pick(w.rng, w.claims...); roll > 0 {
+			w.void(m.by.Origin, m.At, m.At+20_000)
+		} else {
+			w.withdraw()
+		}
 		for _, s := range stores {
 			s.SignersChanged()
 		}
@@ -102,7 +135,7 @@ func (w *world) disturb(t *testing.T, stores ...*Store) {
 func TestAfterAKillALargeFindingIsNotReadAgain(t *testing.T) {
 	w, fs := newWorld(t, 1, 3), disktest.New()
 	w.largeAfter = 64
-	w.rerun(8000)
+	w.rerun(8000, 3)
 	s := idle(w.open(fs))
 	ingest(t, s, w.claims...)
 	must(t, s.checkpoints.take())
@@ -127,7 +160,7 @@ func TestAfterAKillALargeFindingIsNotReadAgain(t *testing.T) {
 func TestAReaderWithADeadlineDoesNotWaitLongForAnothersFold(t *testing.T) {
 	w, fs := newWorld(t, 1, 3), disktest.New()
 	w.largeAfter = 64
-	w.rerun(500)
+	w.rerun(500, 3)
 	s := idle(w.open(fs))
 	ingest(t, s, w.claims...)
 	source := &stalling{Store: s, stalled: make(chan struct{}), goOn: make(chan struct{})}

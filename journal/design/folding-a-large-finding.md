@@ -69,7 +69,7 @@ So memory is bounded, and time is not yet. `BenchmarkFold` gives 5.9 µs a run f
 
 ## What is left
 
-- **The first read after a start goes over the whole finding,** and so does the first after a drop has thinned it. A watch that comes to the finding waits for that. Saving the fold would end it.
+- **The first read after a start goes over the whole finding,** and so does the first after a drop has thinned it. A watch that comes to the finding waits for that. [The fold is now saved](saving-a-fold.md), which ends the first.
 - **A resolve goes over it twice,** once to list what it closes.
 - **Expiry still loads all of a finding that it thins,** under `--total`, and all of one whose evidence it weighs.
 - **Derivations, retractions and resolves are never omitted,** and a kept group is kept whole. So one run name given a million times costs a million.

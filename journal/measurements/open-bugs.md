@@ -36,7 +36,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [7001](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md) | A chain of relays that crosses nodes, and waited through a split, is released one link at a time. 60 s after the heal, nine idle nodes held 6,142 of its 8,001 claims. | [7001](../../test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py) |
 | Hang or refusal | [7116](../bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md) | A node that refills behind a line of 1.2 Mbit/s stores little of what it receives: 1,644 claims for 10.5 MB after 75 s, where that line carries about 15,000. | [7116](../../test/open/long/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
-| Other | [7003b](../design/folding-a-large-finding.md#what-is-left) | A finding with ten million runs takes three minutes to read after a start, and six to resolve. Pages wait meanwhile. | None |
+| Other | [7003b](../design/saving-a-fold.md#what-is-left) | A finding with ten million runs takes minutes at its first read on a node, after some drops, and to resolve. Watches wait meanwhile. | None |
 | Other | [7004b](../design/sharing-a-chain.md#what-is-left) | A chain that gains a root with the same run at each link still costs its square. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |

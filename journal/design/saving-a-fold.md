@@ -1,0 +1,40 @@
+# Saving a fold
+
+**The problem (bug 7003b).** [A fold](folding-a-large-finding.md) bounded a large finding's memory, but each start threw it away. The first read then took 6 to 20 s
+for each million runs. Every other reader of that finding waited for it, each in one of the node's few turns at reading, so readers of other findings waited too.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Have the writer, or a worker, keep each large finding folded | Not built. It costs 6 µs a run on every node, a seventh of a claim's whole cost, whether or not anybody reads there. |
+| Save the whole evaluation | An earlier try, whose code was lost, took several thousand lines with its lists. Every structure of `counting` becomes a format. |
+| A file for each fold | Not built. It must itself notice a crash that took claims or undid a drop, a rebuild that renumbered them, damage, and the finding's death. |
+| Save only the seqs of the kept claims | Not built. With 4,000 witnesses a fold keeps about 18,000 claims, and each is two reads of the disk. |
+| **Save what the next fold starts from, in a table of the index** | Chosen. |
+
+## The design
+
+A fold could already start from one that was made under other records. It judges that one's claims again, reads the steps of the origins whose records differ, and then what has come since.
+A saved fold is restored as just such a base, so it answers nothing by itself and needs no new rule. It has the kept claims, their names, the extremes and the counts of omitted steps.
+
+The index gives the rest. It is committed with the claims and drops that the fold knew, has checksums and parity, is sieved of dead findings, and is forgotten by a rebuild.
+Only the records lie outside it, so a fold has their stamp, as an event id has.
+
+- A reader hands the fold to a worker, and never waits. A drop's last look at the findings runs in the writer's turn, so to wait would be a deadlock.
+- It is saved once that spares four times as many steps as it holds. A finding has two slots, since a pager may resume from just before the latest.
+- A reader with a deadline waits 1 s for another's fold, and then gets 503. The one who folds goes on.
+
+## What went wrong
+
+- **The first test against a store that folds nothing passed with two planted bugs:** forgetting the extremes, and taking the saved records for the present ones.
+  It read the finding straight after each start, and no omitted claim bore on another. It now forestalls an origin's first sighting and has origins that only copy, and catches both.
+- **A dry run's fold could have been saved,** since its signer table has the same edition. That was seen in reading, before any test.
+
+## What is left
+
+- A finding that nobody has read on a node is still folded at its first read there, and again after a rebuild.
+- A drop makes the folds of thinned and of joined findings useless, saved or not. A thinned finding is read row by row.
+- A resolve still goes over all of it, twice.
+
+Topic: Counting
