@@ -51,6 +51,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Joining findings that are one bug](design/joining.md)
 - [Judging a root in its own finding](design/judging-a-root-at-home.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
+- [Saving a fold](design/saving-a-fold.md)
 - [Sharing a chain between findings](design/sharing-a-chain.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
 - [Two histories: a second look](design/two-histories.md)
@@ -261,6 +262,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
 - [Reads at 46 million claims](design/reads-at-46-million-claims.md)
+- [Reads that cost what they return](design/reads-that-cost-what-they-return.md)
 - [Sealed segments: the rival to packed claims](design/sealed-segments.md)
 - [Search that ingest does not pay for](design/searching.md)
 - [The calls that were slower than in the release](design/slower-reads.md)
