@@ -24,6 +24,8 @@ type excerpt struct {
 	// It has the groups of the first so many names, and the retractions of the origins of the first so many claims.
 	namesDone, claimsDone int
 	originsDone           lineage.Set
+	// cameIn has, for some names by number, one more than the Member of a step with that name which it has.
+	cameIn []uint16
 }
 
 func (v *View) newExcerpt(parts []*Stage, end uint64) (_ *excerpt, err error) {
@@ -44,6 +46,12 @@ func (x *excerpt) add(member int, s *tally.Step) error {
 	c, err := x.runs.number(x.v, s)
 	c.Member = uint8(member)
 	x.claims = append(x.claims, c)
+	for name := range c.Names {
+		for int(name) >= len(x.cameIn) {
+			x.cameIn = append(x.cameIn, 0)
+		}
+		x.cameIn[name] = uint16(member) + 1
+	}
 	return err
 }
 
@@ -59,9 +67,12 @@ func (x *excerpt) addSeq(member int, seq uint64) error {
 }
 
 // addList takes in a list of each finding.
-func (x *excerpt) addList(list tally.StepList) (err error) {
+func (x *excerpt) addList(list tally.StepList) error { return x.addListBut(list, -1) }
+
+// addListBut is addList for one of which it has a step in some finding. That may be known to be the only one there.
+func (x *excerpt) addListBut(list tally.StepList, hasStepIn int) (err error) {
 	for member := 0; member < len(x.lists) && err == nil; member++ {
-		if x.lists[member] != nil {
+		if x.lists[member] != nil && (member != hasStepIn || !x.lists[member].isLone(list)) {
 			err = x.lists[member].each(list, 0, func(step tally.Listed) (bool, error) { return true, x.addSeq(member, step.Seq) })
 		}
 	}
@@ -71,7 +82,7 @@ func (x *excerpt) addList(list tally.StepList) (err error) {
 // replace makes the claims those that are kept of some others, which must be complete. It returns the former number of each name.
 func (x *excerpt) replace(claims []counting.Claim, from *runNames, kept func(i int) bool) (formerNumbers []uint32) {
 	var runs runNames
-	x.claims, x.has, formerNumbers = nil, seqset.Set{}, []uint32{0}
+	x.claims, x.has, x.cameIn, formerNumbers = nil, seqset.Set{}, nil, []uint32{0}
 	adopt := func(number uint32) uint32 {
 		adopted := runs.adopt(from, number)
 		if int(adopted) == len(formerNumbers) {
@@ -96,7 +107,11 @@ func (x *excerpt) complete() (err error) {
 		switch {
 		case x.namesDone < len(x.runs.names):
 			x.namesDone++
-			err = x.addList(tally.ListOfName(x.runs.names[x.namesDone-1].digest))
+			hasStepIn := -1
+			if x.namesDone < len(x.cameIn) {
+				hasStepIn = int(x.cameIn[x.namesDone]) - 1
+			}
+			err = x.addListBut(tally.ListOfName(x.runs.names[x.namesDone-1].digest), hasStepIn)
 		case x.claimsDone < len(x.claims):
 			x.claimsDone++
 			err = x.addRetractionsOf(x.v.SignerTable.Origin(x.claims[x.claimsDone-1].Enrolment))

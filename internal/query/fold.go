@@ -183,6 +183,7 @@ func (d *StepCache) checkNewNames(v *View, parts []*Stage) error {
 // folder makes a fold, from an excerpt that it fills and folds by turns.
 type folder struct {
 	*excerpt
+	parts []*Stage
 	signerTable *counting.SignerTable
 	// visit, if set, is given each evaluation. Between them they have every step.
 	visit func(*StepCache, *Evaluation) error
@@ -202,14 +203,14 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 	if err != nil {
 		return nil, err
 	}
-	f := &folder{excerpt: x, signerTable: signerTable, visit: visit, steps: map[uint32]int{}}
+	f := &folder{excerpt: x, parts: parts, signerTable: signerTable, visit: visit, steps: map[uint32]int{}}
 	from, unsaved := uint64(0), 0
 	if base != nil {
 		from = f.startFrom(base)
 		unsaved = base.fold.unsaved - base.fold.kept
 	}
 	if err = f.takeNew(parts, from); err == nil {
-		err = f.takeStale()
+		err = f.takeStale(from)
 	}
 	if err != nil {
 		return nil, err
@@ -316,26 +317,48 @@ func (f *folder) lookAhead() error {
 	return err
 }
 
-// takeStale takes in again the omitted steps of the stale origins.
-func (f *folder) takeStale() (err error) {
-	for _, enrolment := range slices.Sorted(maps.Keys(f.steps)) {
-		for member := 0; member < len(f.lists) && f.stale.Has(f.signerTable.Origin(enrolment)) && err == nil; member++ {
-			if f.lists[member] == nil {
-				continue
-			}
-			err = f.lists[member].each(tally.ListOfSigner(enrolment), 0, func(step tally.Listed) (bool, error) {
-				if step.Seq >= f.end || f.judged.Contains(step.Seq) {
-					return true, nil
+// takeStale takes in again the omitted steps of the stale origins, which are below a seq.
+func (f *folder) takeStale(below uint64) (err error) {
+	all, stale := 0, 0
+	for enrolment, steps := range f.steps {
+		all, stale = all+steps, stale+steps*Bit(f.isStale(enrolment))
+	}
+	for member := 0; member < len(f.lists) && err == nil; member++ {
+		switch {
+		case f.lists[member] == nil:
+		case stale > all/8: // a step costs far less among its neighbours than by a list
+			err = f.v.eachStep(f.parts[member].Number, 0, below, func(s *tally.Step) error {
+				if !f.isStale(s.Enrolment) {
+					return nil
 				}
-				s, err := f.v.Index.Step(step.Seq)
-				return true, cmp.Or(err, f.take(member, &s, true))
+				return f.take(member, s, true)
 			})
+		default:
+			err = f.takeStaleByLists(member)
 		}
 	}
 	if err != nil || len(f.claims) == f.kept {
 		return err
 	}
 	return f.foldNow()
+}
+
+func (f *folder) isStale(enrolment uint32) bool { return f.stale.Has(f.signerTable.Origin(enrolment)) }
+
+func (f *folder) takeStaleByLists(member int) (err error) {
+	for _, enrolment := range slices.Sorted(maps.Keys(f.steps)) {
+		if !f.isStale(enrolment) || err != nil {
+			continue
+		}
+		err = f.lists[member].each(tally.ListOfSigner(enrolment), 0, func(step tally.Listed) (bool, error) {
+			if step.Seq >= f.end || f.judged.Contains(step.Seq) {
+				return true, nil
+			}
+			s, err := f.v.Index.Step(step.Seq)
+			return true, cmp.Or(err, f.take(member, &s, true))
+		})
+	}
+	return err
 }
 
 func (f *folder) isFull() bool { return len(f.claims) >= f.kept+max(f.kept, 2*f.v.Index.LargeAfter()) }
@@ -353,8 +376,25 @@ func (f *folder) take(member int, s *tally.Step, mayFold bool) error {
 	return f.add(member, s)
 }
 
+// findCrowded spares most look-ups of names, once it is clear that much of a finding will be judged.
+func (f *folder) findCrowded() error {
+	judged := f.judged.Len() + uint64(len(f.claims)-f.kept)
+	for member, lists := range f.lists {
+		h := &f.parts[member].Head
+		if steps := h.Claims - h.Relays; lists != nil && lists.crowded == nil && judged > steps/8 {
+			if err := lists.findCrowded(steps); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // foldNow evaluates the claims in hand, and omits those that make no difference.
 func (f *folder) foldNow() error {
+	if err := f.findCrowded(); err != nil {
+		return err
+	}
 	d, r, err := f.evaluate(f.signerTable)
 	if err == nil && f.visit != nil {
 		err = f.visit(d, r)

@@ -35,9 +35,9 @@ func (v *View) foldsOf(key uint64, parts []*Stage) *StepCache {
 	return v.foldCaches.get(key, v.droppedOf(parts))
 }
 
-// droppedOf returns that of the step cache of some findings.
+// droppedOf returns that of the step cache of some findings' folds. A drop matters only to one that it has thinned.
 func (v *View) droppedOf(parts []*Stage) uint64 {
-	if len(parts) > 1 || parts[0].Head.Thinned() {
+	if slices.ContainsFunc(parts, func(s *Stage) bool { return s.Head.Thinned() }) {
 		return v.Dropped + 1
 	}
 	return 0

@@ -64,6 +64,28 @@ type stepLists struct {
 	v       *View
 	finding uint64
 	early   *earlyLists
+	// crowded is nil, or has a bit for each list with several steps, and for some others.
+	crowded []uint64
+}
+
+// findCrowded goes once over all the lists. To look up a name takes about as long as to pass fifty, and most runs are reported once.
+func (l *stepLists) findCrowded(steps uint64) error {
+	const mostWords = 1 << 20
+	crowded := make([]uint64, min(steps/8+1, mostWords))
+	add := func(list tally.StepList) { crowded[uint64(list)/64%uint64(len(crowded))] |= 1 << (list % 64) }
+	for _, list := range l.early.lists {
+		add(list)
+	}
+	err := l.v.Index.EachCrowdedList(l.finding, add)
+	if err == nil {
+		l.crowded = crowded
+	}
+	return err
+}
+
+// isLone is true only of a list that has at most one step.
+func (l *stepLists) isLone(list tally.StepList) bool {
+	return l.crowded != nil && l.crowded[uint64(list)/64%uint64(len(l.crowded))]>>(list%64)&1 == 0
 }
 
 func (v *View) listsOf(finding uint64, family listFamily) (_ *stepLists, err error) {
@@ -75,7 +97,7 @@ func (v *View) listsOf(finding uint64, family listFamily) (_ *stepLists, err err
 		}
 		v.earlyLists.put(key, early)
 	}
-	return &stepLists{v, finding, early}, nil
+	return &stepLists{v: v, finding: finding, early: early}, nil
 }
 
 func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, error) {

@@ -24,7 +24,7 @@ func BenchmarkFold(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		must(b, s.Close())
-		s = openPlain(b, o)
+		s = idle(openPlain(b, o)) // which saves no fold
 		b.StartTimer()
 		f, _, err := s.Finding(first.Finding())
 		must(b, err)

@@ -135,6 +135,7 @@ func (w *world) disturb(t *testing.T, stores ...*Store) {
 func TestAfterAKillALargeFindingIsNotReadAgain(t *testing.T) {
 	w, fs := newWorld(t, 1, 3), disktest.New()
 	w.largeAfter = 64
+	w.retract(0, w.saw(0, "x", "first")) // so that no sum tells the count
 	w.rerun(8000, 3)
 	s := idle(w.open(fs))
 	ingest(t, s, w.claims...)
@@ -145,8 +146,6 @@ func TestAfterAKillALargeFindingIsNotReadAgain(t *testing.T) {
 		must(t, err)
 		return s, found[0], n.Load()
 	}
-	ingest(t, s, w.retract(0, w.claims[0])) // so that no sum tells the count
-	must(t, s.checkpoints.take())
 	fs = fs.Kill()
 	s, want, all := read(fs)
 	w.equal("the saved folds", commitFolds(t, s), 1)

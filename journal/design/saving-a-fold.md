@@ -34,7 +34,7 @@ Only the records lie outside it, so a fold has their stamp, as an event id has.
 ## What is left
 
 - A finding that nobody has read on a node is still folded at its first read there, and again after a rebuild.
-- A drop makes the folds of thinned and of joined findings useless, saved or not. A thinned finding is read row by row.
+- A drop makes the folds of thinned findings useless, saved or not. A thinned finding is read row by row.
 - A resolve still goes over all of it, twice.
 
 Topic: Counting

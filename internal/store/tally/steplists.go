@@ -49,7 +49,9 @@ func ListOfGiver(enrolment uint32) StepList { return evidenceBy | StepList(enrol
 // ListOfName has the statements with a run, a report or a key. Names that share a list only make a reader take in more.
 func ListOfName(name claim.Digest) StepList { return hashedList(name[:]) }
 
-func hashedList(hash []byte) StepList { return StepList(binary.BigEndian.Uint64(hash) | 1<<63) }
+const hashed = 1 << 63
+
+func hashedList(hash []byte) StepList { return StepList(binary.BigEndian.Uint64(hash) | hashed) }
 
 // EachListOfStep calls fn with the lists that a step is in, but for those of its evidence. Its names may be zero.
 func EachListOfStep(c *counting.Claim, names Names, fn func(StepList)) {
@@ -147,6 +149,19 @@ func (ix *Index) EachListed(finding uint64, list StepList, fromClock uint64, fn 
 	return ix.stepLists.ScanGroup(groupOfStepList(low, nil), low, endOfPrefix(low[:stepListPrefixSize]), func(key, _ []byte) bool {
 		_, _, step := parseStepListKey(key)
 		return fn(step)
+	})
+}
+
+// EachCrowdedList calls fn, perhaps several times, with each of a finding's lists of a name or of evidence that has more than one entry.
+func (ix *Index) EachCrowdedList(finding uint64, fn func(StepList)) error {
+	var last StepList
+	return ix.stepLists.Scan(seqKey(seqKey(nil, finding), hashed), seqKey(nil, finding+1), func(key, _ []byte) bool {
+		list := StepList(seqOfKey(key[8:]))
+		if list == last {
+			fn(list)
+		}
+		last = list
+		return true
 	})
 }
 
