@@ -31,8 +31,10 @@ type excerpt struct {
 func (v *View) newExcerpt(parts []*Stage, end uint64) (_ *excerpt, err error) {
 	x := &excerpt{v: v, end: end, lists: make([]*stepLists, len(parts))}
 	for i := 0; i < len(parts) && err == nil; i++ {
-		if v.Index.Large(&parts[i].Head) {
-			x.lists[i], err = v.listsOf(parts[i].Number, listsOfSteps)
+		if h := &parts[i].Head; v.Index.Large(h) {
+			if x.lists[i], err = v.listsOf(parts[i].Number, listsOfSteps); err == nil {
+				x.lists[i].steps = h.Claims - h.Relays
+			}
 		}
 	}
 	return x, err

@@ -183,7 +183,6 @@ func (d *StepCache) checkNewNames(v *View, parts []*Stage) error {
 // folder makes a fold, from an excerpt that it fills and folds by turns.
 type folder struct {
 	*excerpt
-	parts []*Stage
 	signerTable *counting.SignerTable
 	// visit, if set, is given each evaluation. Between them they have every step.
 	visit func(*StepCache, *Evaluation) error
@@ -203,7 +202,7 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 	if err != nil {
 		return nil, err
 	}
-	f := &folder{excerpt: x, parts: parts, signerTable: signerTable, visit: visit, steps: map[uint32]int{}}
+	f := &folder{excerpt: x, signerTable: signerTable, visit: visit, steps: map[uint32]int{}}
 	from, unsaved := uint64(0), 0
 	if base != nil {
 		from = f.startFrom(base)
@@ -327,7 +326,7 @@ func (f *folder) takeStale(below uint64) (err error) {
 		switch {
 		case f.lists[member] == nil:
 		case stale > all/8: // a step costs far less among its neighbours than by a list
-			err = f.v.eachStep(f.parts[member].Number, 0, below, func(s *tally.Step) error {
+			err = f.v.eachStep(f.lists[member].finding, 0, below, func(s *tally.Step) error {
 				if !f.isStale(s.Enrolment) {
 					return nil
 				}
@@ -379,10 +378,9 @@ func (f *folder) take(member int, s *tally.Step, mayFold bool) error {
 // findCrowded spares most look-ups of names, once it is clear that much of a finding will be judged.
 func (f *folder) findCrowded() error {
 	judged := f.judged.Len() + uint64(len(f.claims)-f.kept)
-	for member, lists := range f.lists {
-		h := &f.parts[member].Head
-		if steps := h.Claims - h.Relays; lists != nil && lists.crowded == nil && judged > steps/8 {
-			if err := lists.findCrowded(steps); err != nil {
+	for _, lists := range f.lists {
+		if lists != nil && lists.crowded == nil && judged > lists.steps/8 {
+			if err := lists.findCrowded(); err != nil {
 				return err
 			}
 		}

@@ -64,14 +64,15 @@ type stepLists struct {
 	v       *View
 	finding uint64
 	early   *earlyLists
+	steps   uint64 // about so many, in those of an excerpt
 	// crowded is nil, or has a bit for each list with several steps, and for some others.
 	crowded []uint64
 }
 
 // findCrowded goes once over all the lists. To look up a name takes about as long as to pass fifty, and most runs are reported once.
-func (l *stepLists) findCrowded(steps uint64) error {
+func (l *stepLists) findCrowded() error {
 	const mostWords = 1 << 20
-	crowded := make([]uint64, min(steps/8+1, mostWords))
+	crowded := make([]uint64, min(l.steps/8+1, mostWords))
 	add := func(list tally.StepList) { crowded[uint64(list)/64%uint64(len(crowded))] |= 1 << (list % 64) }
 	for _, list := range l.early.lists {
 		add(list)

@@ -25,6 +25,12 @@ Only the records lie outside it, so a fold has their stamp, as an event id has.
 - It is saved once that spares four times as many steps as it holds. A finding has two slots, since a pager may resume from just before the latest.
 - A reader with a deadline waits 1 s for another's fold, and then gets 503. The one who folds goes on.
 
+## A quicker fold
+
+With names in the covering entries, `BenchmarkFold` took 4.7 µs a run, and 62% of that was looking up each name, only to find the step that was already in hand.
+On a cold store each look-up is a read of the disk too. A fold that judges over an eighth of a finding now goes once along its lists, and keeps a bit for those with several steps.
+That gave 2.2 µs (one run each, on a busy machine). After a resolve the omitted steps are read in order, and not origin by origin.
+
 ## What went wrong
 
 - **The first test against a store that folds nothing passed with two planted bugs:** forgetting the extremes, and taking the saved records for the present ones.
