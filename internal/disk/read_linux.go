@@ -34,6 +34,7 @@ func (f *osFile) readSome(p []byte, offset int64) int {
 		f.neverWaits.Store(true)
 	}
 	if n = max(n, 0); n < len(p) && (n > 0 || errors.Is(err, unix.EAGAIN)) {
+		waits.Add(1)
 		n += preadBlocking(f.fd, p[n:], offset+int64(n))
 	}
 	return n

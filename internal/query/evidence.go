@@ -123,8 +123,8 @@ func (d *Weighing) eachBatch(from int, among *giverSearch, fn func(pieces []piec
 	for ; from < len(d.claims); from += batch {
 		n := min(batch, len(d.claims)-from)
 		shares := make([][]piece, (n+readerShare-1)/readerShare)
-		err := d.v.sideBySide(n, func(log ledger.Reader, first, end int) (err error) {
-			r, pieces := pieceReader{log: log}, &shares[first/readerShare]
+		err := d.v.sideBySide(n, readerShare, func(w worker, first, end int) (err error) {
+			r, pieces := pieceReader{log: w.log}, &shares[first/readerShare]
 			for c := from + first; c < from+end && err == nil; c++ {
 				*pieces, err = r.appendPieces(*pieces, d.claims, int32(c), among)
 			}

@@ -59,7 +59,7 @@ func (d *StepCache) OwnEvidence(v *View, s *Stage, r *Evaluation, signerTable *c
 	}
 	witnesses := r.Witnesses()
 	if len(known.byOrigin) == 0 { // a witness's first claim mostly has such a piece
-		v.prefetch(slices.Sorted(maps.Values(witnesses)), v.touchClaim)
+		v.prefetch(slices.Sorted(maps.Values(witnesses)), worker.touchClaim)
 	}
 	for origin := range witnesses {
 		own, found := known.byOrigin[origin]

@@ -12,20 +12,17 @@ const mostGrounds = 10_000
 
 // checkGrounds is checkGroundsAt for a page of findings.
 func (v *View) checkGrounds(findings []Finding) error {
-	for i := range findings {
+	return v.sideBySide(len(findings), 1, func(w worker, i, _ int) error {
 		f := &findings[i]
 		if f.Cited == f.Count {
-			continue
+			return nil
 		}
-		s, err := v.Find(&f.ID)
-		if err == nil {
-			err = v.checkGroundsAt(f, &s)
-		}
+		s, err := w.Find(&f.ID)
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		return w.checkGroundsAt(f, &s)
+	})
 }
 
 // checkGroundsAt fills in CitedWithdrawn, or else CitedUnchecked, for a finding as it stands.
@@ -48,7 +45,7 @@ func (v *View) checkGroundsAt(f *Finding, s *Stage) error {
 		f.CitedUnchecked = true
 		return nil
 	}
-	v.prefetch(derivations, v.touchRoots)
+	v.prefetch(derivations, worker.touchRoots)
 	anchors := make([]lineage.Anchor, len(derivations))
 	for i, seq := range derivations {
 		row, err := v.Index.Row(seq)

@@ -140,12 +140,25 @@ type member struct {
 
 func (a member) compare(b member) int { return a.Compare(b.SortKey) }
 
+func findingsOf(members []member) []uint64 {
+	findings := make([]uint64, len(members))
+	for i := range members {
+		findings[i] = members[i].Finding
+	}
+	return findings
+}
+
 // sorted is a bySortKey of members that are in order. It reads ids, which take the longest, only as far as they are wanted.
 func (o order) sorted(members []member, from tally.SortKey, fn func(tally.SortKey, uint64) bool) (err error) {
 	members = slices.DeleteFunc(members, func(m member) bool { return m.Clock > from.Clock })
 	more := true
 	give := func(b tally.SortKey, finding uint64) bool { more = fn(b, finding); return more }
-	for len(members) > 0 && more && err == nil {
+	for unscouted := len(members); len(members) > 0 && more && err == nil; {
+		if len(members) <= unscouted && o.scout.due() {
+			next := findingsOf(members[:min(len(members), scouted)])
+			o.scout.ahead(next)
+			unscouted = len(members) - len(next)
+		}
 		n := sort.Search(len(members), func(i int) bool { return members[i].Clock < members[0].Clock })
 		if members[0].Clock < from.Clock {
 			from = tally.Newest
@@ -160,11 +173,7 @@ func (o order) sorted(members []member, from tally.SortKey, fn func(tally.SortKe
 func (o order) tied(members []member, from tally.SortKey, fn func(tally.SortKey, uint64) bool) error {
 	const mostTied = 128
 	if len(members) > mostTied {
-		findings := make([]uint64, len(members))
-		for i := range members {
-			findings[i] = members[i].Finding
-		}
-		return o.sifted(FallingOf(findings))(from, func(b tally.SortKey, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
+		return o.sifted(FallingOf(findingsOf(members)))(from, func(b tally.SortKey, finding uint64) bool { return b.Clock == from.Clock && fn(b, finding) })
 	}
 	return o.byID(members, from, fn)
 }

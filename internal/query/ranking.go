@@ -145,13 +145,16 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uin
 		r.at.Surveyed, r.at.Low, r.at.Top = unsurveyed, int64(low), noMatch
 	}
 	found, whole = map[int][]uint64{}, r.at.Surveyed == unsurveyed
-	high := int(r.at.Count)
+	high, unscouted := int(r.at.Count), r.at.Surveyed
 	listErr := candidates(r.at.Surveyed, func(finding uint64) bool {
 		count, known := r.counts[finding]
 		r.at.Surveyed = finding
 		if !known && !r.offer(pause) {
 			return false
 		} else if !known {
+			if finding <= unscouted && r.scout.due() {
+				unscouted = r.scoutFrom(finding, candidates)
+			}
 			count, err = r.rank(finding)
 		}
 		if low <= count && count <= high {
@@ -162,6 +165,19 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uin
 		return err == nil && !crowded
 	})
 	return found, whole, cmp.Or(err, listErr)
+}
+
+// scoutFrom has the next few candidates scouted, and returns the finding before the last of them.
+func (r *ranking) scoutFrom(first uint64, candidates tally.Falling) uint64 {
+	next := []uint64{first}
+	_ = candidates(first, func(finding uint64) bool { // the survey will meet any error
+		if _, known := r.counts[finding]; !known && finding != first {
+			next = append(next, finding)
+		}
+		return len(next) < scouted
+	})
+	r.scout.ahead(next)
+	return max(next[len(next)-1], 1) - 1
 }
 
 // listCount lists those of some findings that have the present count, and moves on past it.

@@ -3,7 +3,6 @@ package query
 import (
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,78 +11,113 @@ import (
 )
 
 // The claims of one finding lie all over the log, so each may be a read of the disk. A disk does many of those in the time of one.
-const mostReaders, readerShare = 32, 16
+const (
+	// All of a node's readers together have so many helpers.
+	mostHelpers = 32
+	readerShare = 16
+	// A read that has seen fewer waits for the disk is quick enough by itself.
+	leastWaits = 64
+	// Work that waits for no disk takes cores from ingest, so it has one goroutine for so many claims, up to a limit.
+	claimsForACore, mostCores = 1024, 8
+)
 
-// sideBySide calls read for [0, n), a share at a time, from as many goroutines as that is worth. Each has a
-// reader of its own, whose last claim is good until its next. It stops at an error, but does not give up with its caller.
-func (v *View) sideBySide(n int, read func(log ledger.Reader, from, to int) error) error {
-	var next atomic.Int64
-	work := func() (err error) {
-		log := v.ReusingReader()
-		for err == nil {
-			to := int(next.Add(readerShare))
-			if to-readerShare >= n {
-				return nil
-			}
-			err = read(log, to-readerShare, min(to, n))
-		}
-		next.Store(int64(n))
-		return err
-	}
-	var others errgroup.Group
-	for range min(n/readerShare, mostReaders) - 1 {
-		others.Go(work)
-	}
-	return errors.Join(work(), others.Wait())
+// worker is one of the goroutines of a read. The last claim of its log is good only until its next.
+type worker struct {
+	*View
+	log ledger.Reader
 }
 
-// prefetch has the system cache what a reader is about to go over one by one: whatever touch reads for each of some claims.
-// It first tries a few, and leaves it at that if they come as quickly as from memory. Errors are left for the reader.
-func (v *View) prefetch(seqs []uint64, touch func(log ledger.Reader, seq uint64)) {
-	const tried, slowRead = 4, 40 * time.Microsecond
-	if len(seqs) < 2*readerShare {
+// sideBySide calls read for [0, n), a share at a time, with as many helpers as that is worth. It stops at an error, but does not give up with its caller.
+func (v *View) sideBySide(n, share int, read func(w worker, from, to int) error) error {
+	var next atomic.Int64
+	work := func(own *View, goOn func() bool) (err error) {
+		for w := (worker{own, own.ReusingReader()}); err == nil && goOn(); {
+			to := int(next.Add(int64(share)))
+			if to-share >= n {
+				return nil
+			}
+			err = read(w, to-share, min(to, n))
+		}
+		return err
+	}
+	var helpers errgroup.Group
+	started := 0
+	err := work(v, func() bool {
+		wanted := min(n/claimsForACore, mostCores)
+		if v.Source.DiskWaits()-v.waits >= leastWaits {
+			wanted = min((n-int(next.Load()))/share, mostHelpers)
+		}
+		for ; started+1 < wanted && v.diskIsFree() && v.helpers.TryAcquire(1); started++ {
+			own := v.fork()
+			helpers.Go(func() error {
+				defer own.helpers.Release(1)
+				return work(own, own.diskIsFree)
+			})
+		}
+		return true
+	})
+	next.Store(int64(n))
+	return errors.Join(err, helpers.Wait())
+}
+
+// fork returns a view of the same snapshot, for another goroutine.
+func (v *View) fork() *View {
+	return &View{Reader: v.State.Reader(), Queries: v.Queries, Ctx: v.Ctx, Index: v.Index, Tally: v.Tally, SignerTable: v.SignerTable, Stale: v.Stale, waits: v.waits}
+}
+
+// diskIsFree is false while ingest is reading the disk, on which it has first call.
+func (v *View) diskIsFree() bool {
+	_, wait := v.Source.DiskWait()
+	return wait == 0
+}
+
+// prefetch has the system cache what a reader is about to go over one by one: whatever touch reads for each of some seqs.
+// It first tries a few, and leaves it at that unless they wait for the disk. Errors are left for the reader.
+func (v *View) prefetch(seqs []uint64, touch func(w worker, seq uint64)) {
+	const tried = 3
+	if len(seqs) < 2*readerShare || !v.diskIsFree() {
 		return
 	}
-	began := time.Now()
+	waits := v.Source.DiskWaits()
 	for i := range tried {
-		touch(v.Reader, seqs[i*len(seqs)/tried])
+		touch(worker{v, v.Reader}, seqs[i*len(seqs)/tried])
 	}
-	if time.Since(began) < tried*slowRead {
+	if v.Source.DiskWaits() == waits {
 		return
 	}
-	_ = v.sideBySide(len(seqs), func(log ledger.Reader, from, to int) error {
+	_ = v.sideBySide(len(seqs), readerShare, func(w worker, from, to int) error {
 		for _, seq := range seqs[from:to] {
-			touch(log, seq)
+			touch(w, seq)
 		}
 		return nil
 	})
 }
 
 // touchRoots reads a derivation and its root or, if it has several, its first few parents.
-func (v *View) touchRoots(_ ledger.Reader, seq uint64) {
+func (w worker) touchRoots(seq uint64) {
 	const mostParents = 4
-	r, err := v.Index.Row(seq)
+	r, err := w.Index.Row(seq)
 	if err != nil {
 		return
 	}
 	root, only := r.Anchor.OnlyRoot()
 	beneath := []uint64{root}
 	if !only {
-		beneath, _ = v.Index.Parents(nil, seq)
+		beneath, _ = w.Index.Parents(nil, seq)
 	} else if r.Concludes() {
-		_, _ = v.Index.StepOf(&r)
+		_, _ = w.Index.StepOf(&r)
 	}
 	for _, seq := range beneath[:min(len(beneath), mostParents)] {
-		if below, err := v.Index.Row(seq); err == nil && r.Concludes() && below.States() {
-			_, _ = v.Index.StepOf(&below)
+		if below, err := w.Index.Row(seq); err == nil && r.Concludes() && below.States() {
+			_, _ = w.Index.StepOf(&below)
 		}
 	}
 }
 
 // touchClaim reads a statement's step and its block.
-func (v *View) touchClaim(log ledger.Reader, seq uint64) {
-	_, _ = v.Index.Step(seq)
-	_, _ = log.Record(seq)
+func (w worker) touchClaim(seq uint64) {
+	_, _ = w.Index.Step(seq)
+	_, _ = w.log.Record(seq)
 }
 
 // prefetchConclusions is for some claims that are about to be evaluated.
@@ -97,5 +131,5 @@ func (v *View) prefetchConclusions(claims []counting.Claim) {
 			seqs = append(seqs, claims[i].Seq)
 		}
 	}
-	v.prefetch(seqs, v.touchRoots)
+	v.prefetch(seqs, worker.touchRoots)
 }

@@ -8,7 +8,6 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
-	"tallowreach.example/echomem/internal/store/ledger"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -115,10 +114,10 @@ func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, e
 	}
 	var entries []entry
 	var mu sync.Mutex
-	err = cmp.Or(err, v.sideBySide(len(steps), func(log ledger.Reader, from, to int) (err error) {
+	err = cmp.Or(err, v.sideBySide(len(steps), readerShare, func(w worker, from, to int) (err error) {
 		var own []entry
 		for i := from; i < to && err == nil; i++ {
-			err = v.eachListOf(log, &steps[i], family, func(list tally.StepList) { own = append(own, entry{list, uint16(i)}) })
+			err = w.eachListOf(&steps[i], family, func(list tally.StepList) { own = append(own, entry{list, uint16(i)}) })
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -139,13 +138,13 @@ func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, e
 }
 
 // eachListOf calls fn with those of a family's lists that a step belongs in.
-func (v *View) eachListOf(log ledger.Reader, s *tally.Step, family listFamily, fn func(tally.StepList)) error {
-	names, err := v.Index.NamesOf(s)
+func (w worker) eachListOf(s *tally.Step, family listFamily, fn func(tally.StepList)) error {
+	names, err := w.Index.NamesOf(s)
 	if err != nil || family == listsOfSteps {
 		tally.EachListOfStep(&s.Claim, names, fn)
 		return err
 	}
-	h, err := log.Load(s.Seq)
+	h, err := w.log.Load(s.Seq)
 	if family == listsOfEvidence {
 		tally.EachListOfEvidence(&s.Claim, h.Evidence, names[0], fn)
 	} else {

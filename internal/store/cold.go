@@ -57,6 +57,9 @@ func (s *Store) DiskWait() (cold bool, wait time.Duration) {
 	return true, wait
 }
 
+// DiskWaits is disk.Waits.
+func (*Store) DiskWaits() int64 { return disk.Waits() }
+
 // note takes the time that a piece's lookups took.
 func (c *coldness) note(took time.Duration, ids int, held uint64) {
 	if ids < coldPieceBlocks || held < leastCold {

@@ -26,6 +26,9 @@ func commitFolds(t *testing.T, s *Store) (n int) {
 
 // One store folds, saves its folds and is often killed. The other keeps every step, and is the answer from scratch.
 func TestAStoreThatStartsFromSavedFoldsAnswersAsOneThatFoldsNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 5,000 claims for each seed, on one goroutine")
+	}
 	for seed := *firstSeed; seed < *firstSeed+(*seeds+4)/5; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			if seed > *firstSeed {
