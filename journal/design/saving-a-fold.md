@@ -40,10 +40,10 @@ That gave 2.2 µs (one run each, on a busy machine). After a resolve the omitted
 ## Review
 
 A model that had not written it ran a real node that saves folds beside one of the earlier code, with a crash of 40,000 to 53,000 runs. After each void, revocation, retraction, resolve, batch of late copies, link or expiry,
-it killed both, or cut the first one's power on ext4. In three labs, 56 comparisons of findings, witnesses and 24 filtered lists were equal, and `verify` passed. A fourth lab's horizon stood still on both nodes under the test's steady noise.
+it killed both, or cut the first one's power on ext4. In three labs, 56 comparisons of findings, witnesses and 24 filtered lists were equal, and `verify` passed. Two more labs agreed until their expiry, which the test gave up waiting for: its trickle of claims was too few for another cut.
 The lists equalled a client's filter, but for joined lists by methods, which were held to the other node's. A store of 0.5.0 gave the same lists on opening, after a kill, and on going back.
-A sighting with a closed one's date reopened a large finding, before and after a kill. New and old watches named what the lists had, and the race detector found nothing.
-Under that detector on a crowded machine, 4 of 107 reads beside a folding finding got 503.
+A sighting with a closed one's date reopened a large finding, before and after a kill. New and old watches named what the lists had, and the race detector found nothing, nor with the helpers of cold reads forced on.
+Under that detector on a crowded machine, 4 of 107 reads beside a folding finding got 503, and 2 of 31 in a second run.
 
 ## What is left
 
