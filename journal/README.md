@@ -315,12 +315,14 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Every promise, and what held it](measurements/promise-list.md) (superseded)
 - [The promises at feature level 3, and what checks each](measurements/promises-at-level-3.md)
 - [Questions that only many machines can answer](measurements/questions-for-a-thousand-nodes.md)
+- [Questions for a thousand nodes in three zones](measurements/questions-for-three-zones.md)
 - [Reading the code against what it relies on](measurements/reading-against-sources.md)
 - [On real machines](measurements/real-machines.md)
 - [A review of the tests that changed after 48e8207f](measurements/review-of-tests-changed-for-recorded-facts.md)
 - [A review of the tests that changed after cd7f4c3e](measurements/review-of-the-last-changed-tests.md)
 - [The loose checks, read again](measurements/the-loose-checks-read-again.md)
 - [The recorded check of level 4](measurements/the-recorded-check-of-level-4.md)
+- [A thousand nodes in three zones](measurements/three-zones.md)
 - [Tracing the outsider's alarms](measurements/tracing-the-outsiders-alarms.md)
 
 ### Spreading claims
