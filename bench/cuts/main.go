@@ -3,7 +3,7 @@
 // Command cuts replays the first node of a stopped lab into a new store, cuts that store again and again, and reports what each cut cost.
 // Two builds that drop the same claims print the same digests.
 //
-//	go run ./bench/lifelike -dir /tmp/lab -claims 3000000
+//	go run ./bench/store -dir /tmp/lab -large -millions 3 -samples 0
 //	go run ./bench/cuts -lab /tmp/lab -first 2000000 -every 200000 -keep 1000000
 package main
 
