@@ -24,4 +24,7 @@ At 600,000 claims a cut then outlasted the test's minute, and it failed once mor
 
 Its case is `test/open/long/1771-a-cut-stalls-on-busy-cores.py`. Beside 150 busy loops on one core, a cut of 300,000 claims took 45 s, and one of 600,000 over a minute, in one run each.
 
+**With [remembered counts](../design/remembering-counts.md)** the test's own cuts take about a quarter of the CPU. The case still fails: its cut took 84 s, in one run on a busy machine, and 3 s with no loops.
+It is a node's first cut, and drops every claim, so nothing remembered helps. A 151st of a core for a minute is 0.7 µs for each claim.
+
 Topic: Expiry

@@ -68,6 +68,7 @@ The encoder's time is misses of the cache, in the index and then in the dictiona
   Making one each time took, by estimate, a fifth of all the CPU of packing.
 - **Expiry** copies survivors' codes. If over half of a file has gone it packs them again, with a dictionary that the file did not use, so the old one goes. A file that loses less keeps its dictionary, with any pieces of dropped text in it.
   That alone let [each drop's survivors keep a dictionary for good](../bugs/1460-dictionaries-outlive-their-claims.md), so the claims of one that is little used are packed again too.
+  A reclaim [now always copies](remembering-counts.md), and leaves the text to the retirement of dictionaries.
 
 Two mistakes came of the log's having two sizes. Headroom on the disk was worked out from the plain size, so a log that packed well called an empty disk full. And a log that shrank was taken for one that had taken claims.
 
