@@ -34,6 +34,7 @@ type fold struct {
 	resolves  []counting.Claim // with their retractions. While it omits any step, no more can be appended.
 
 	kept      int   // the claims that it had at first
+	unsaved   int   // the steps that it and those before it have read since one was saved
 	namesDone int   // no omitted step has one of the first so many names
 	walks     walks // finds the names beneath new conclusions
 }
@@ -202,12 +203,13 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 		return nil, err
 	}
 	f := &folder{excerpt: x, signerTable: signerTable, visit: visit, steps: map[uint32]int{}}
-	from := uint64(0)
+	from, unsaved := uint64(0), 0
 	if base != nil {
 		from = f.startFrom(base)
+		unsaved = base.fold.unsaved - base.fold.kept
 	}
 	if err = f.takeNew(parts, from); err == nil {
-		err = f.takeStale()
+		err = f.takeStale(from)
 	}
 	if err != nil {
 		return nil, err
@@ -219,6 +221,7 @@ func (v *View) foldFrom(base *StepCache, parts []*Stage, end uint64, signerTable
 	made := &fold{
 		from: end, next: end, signerTable: *signerTable, edition: v.Tally.Edition,
 		extremes: f.Extremes, guards: f.Guards, omitted: f.steps, kept: len(f.claims), namesDone: len(f.runs.names),
+		unsaved: unsaved + int(f.judged.Len()),
 	}
 	for enrolment := range made.omitted {
 		made.entangled.Add(signerTable.Origin(enrolment))
@@ -313,26 +316,48 @@ func (f *folder) lookAhead() error {
 	return err
 }
 
-// takeStale takes in again the omitted steps of the stale origins.
-func (f *folder) takeStale() (err error) {
-	for _, enrolment := range slices.Sorted(maps.Keys(f.steps)) {
-		for member := 0; member < len(f.lists) && f.stale.Has(f.signerTable.Origin(enrolment)) && err == nil; member++ {
-			if f.lists[member] == nil {
-				continue
-			}
-			err = f.lists[member].each(tally.ListOfSigner(enrolment), 0, func(step tally.Listed) (bool, error) {
-				if step.Seq >= f.end || f.judged.Contains(step.Seq) {
-					return true, nil
+// takeStale takes in again the omitted steps of the stale origins, which are below a seq.
+func (f *folder) takeStale(below uint64) (err error) {
+	all, stale := 0, 0
+	for enrolment, steps := range f.steps {
+		all, stale = all+steps, stale+steps*Bit(f.isStale(enrolment))
+	}
+	for member := 0; member < len(f.lists) && err == nil; member++ {
+		switch {
+		case f.lists[member] == nil:
+		case stale > all/8: // a step costs far less among its neighbours than by a list
+			err = f.v.eachStep(f.lists[member].finding, 0, below, func(s *tally.Step) error {
+				if !f.isStale(s.Enrolment) {
+					return nil
 				}
-				s, err := f.v.Index.Step(step.Seq)
-				return true, cmp.Or(err, f.take(member, &s, true))
+				return f.take(member, s, true)
 			})
+		default:
+			err = f.takeStaleByLists(member)
 		}
 	}
 	if err != nil || len(f.claims) == f.kept {
 		return err
 	}
 	return f.foldNow()
+}
+
+func (f *folder) isStale(enrolment uint32) bool { return f.stale.Has(f.signerTable.Origin(enrolment)) }
+
+func (f *folder) takeStaleByLists(member int) (err error) {
+	for _, enrolment := range slices.Sorted(maps.Keys(f.steps)) {
+		if !f.isStale(enrolment) || err != nil {
+			continue
+		}
+		err = f.lists[member].each(tally.ListOfSigner(enrolment), 0, func(step tally.Listed) (bool, error) {
+			if step.Seq >= f.end || f.judged.Contains(step.Seq) {
+				return true, nil
+			}
+			s, err := f.v.Index.Step(step.Seq)
+			return true, cmp.Or(err, f.take(member, &s, true))
+		})
+	}
+	return err
 }
 
 func (f *folder) isFull() bool { return len(f.claims) >= f.kept+max(f.kept, 2*f.v.Index.LargeAfter()) }
@@ -350,8 +375,24 @@ func (f *folder) take(member int, s *tally.Step, mayFold bool) error {
 	return f.add(member, s)
 }
 
+// findCrowded spares most look-ups of names, once it is clear that much of a finding will be judged.
+func (f *folder) findCrowded() error {
+	judged := f.judged.Len() + uint64(len(f.claims)-f.kept)
+	for _, lists := range f.lists {
+		if lists != nil && lists.crowded == nil && judged > lists.steps/8 {
+			if err := lists.findCrowded(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // foldNow evaluates the claims in hand, and omits those that make no difference.
 func (f *folder) foldNow() error {
+	if err := f.findCrowded(); err != nil {
+		return err
+	}
 	d, r, err := f.evaluate(f.signerTable)
 	if err == nil && f.visit != nil {
 		err = f.visit(d, r)

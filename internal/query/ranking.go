@@ -35,9 +35,6 @@ type rankKey struct {
 	// met. Once it is over, Surveyed is pause for as long as Count is listed from all of its band.
 	Surveyed uint64
 	Low, Top int64
-	// A joined ranking first goes over the linked findings below Unranked, so that no band above JoinedTop has to.
-	Unranked  uint64
-	JoinedTop int64
 }
 
 // byCount returns a page of the matches, highest count first.
@@ -52,9 +49,6 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 	if err == nil {
 		err = r.start(from)
 	}
-	if err == nil && r.Joined && narrow == nil {
-		err = r.rankLinked()
-	}
 	for err == nil && !r.ended && int(r.at.Count) >= r.MinCount && r.at.Count >= 0 {
 		low, candidates := 0, narrow
 		if narrow == nil {
@@ -68,7 +62,7 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 func (r *ranking) start(from []byte) error {
 	if len(from) == 0 {
 		r.records, _ = r.RecordsMark(r.SignerTable.Applied())
-		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp, Unranked: r.Head.Claims}
+		r.at = rankKey{Claims: r.Head.Claims, Dropped: r.Dropped, Withdrawals: r.records.Withdrawals, Stamp: r.records.Stamp}
 		r.goTo(r.SignerTable.Len())
 		return nil
 	}
@@ -79,26 +73,6 @@ func (r *ranking) start(from []byte) error {
 	}
 	r.records, r.at.Count = records, min(r.at.Count, int64(r.SignerTable.Len()))
 	return nil
-}
-
-// rankLinked goes on with finding JoinedTop.
-func (r *ranking) rankLinked() (err error) {
-	if r.at.Unranked == 0 || !r.Index.AnyBackedLink() {
-		return nil
-	}
-	listErr := r.LinkedFindings()(r.at.Unranked-1, func(finding uint64) bool {
-		if !r.offer(pause) {
-			return false
-		}
-		var count int
-		count, err = r.rank(finding)
-		r.at.Unranked, r.at.JoinedTop = finding, max(r.at.JoinedTop, int64(count))
-		return err == nil
-	})
-	if !r.ended {
-		r.at.Unranked = 0
-	}
-	return cmp.Or(err, listErr)
 }
 
 // goTo passes over the counts above one.
@@ -136,11 +110,9 @@ func (r *ranking) band(high int) (low int, candidates tally.Falling) {
 	if low < 2 && r.search.Wanted() {
 		return low, r.searched(&r.search)
 	}
-	candidates = r.reaching(max(low, r.Witnesses()), r.MinCited)
-	if int64(low) > r.at.JoinedTop {
-		return low, candidates
-	}
-	return low, r.OrLinked(r.Threshold, candidates)
+	t := r.Threshold
+	t.MinCount = max(t.MinCount, low)
+	return low, r.OrLinked(t, r.reaching(t))
 }
 
 // listBand lists some of the counts from the present one down to another, and moves on past those.
@@ -173,13 +145,16 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uin
 		r.at.Surveyed, r.at.Low, r.at.Top = unsurveyed, int64(low), noMatch
 	}
 	found, whole = map[int][]uint64{}, r.at.Surveyed == unsurveyed
-	high := int(r.at.Count)
+	high, unscouted := int(r.at.Count), r.at.Surveyed
 	listErr := candidates(r.at.Surveyed, func(finding uint64) bool {
 		count, known := r.counts[finding]
 		r.at.Surveyed = finding
 		if !known && !r.offer(pause) {
 			return false
 		} else if !known {
+			if finding <= unscouted && r.scout.due() {
+				unscouted = r.scoutFrom(finding, candidates)
+			}
 			count, err = r.rank(finding)
 		}
 		if low <= count && count <= high {
@@ -190,6 +165,19 @@ func (r *ranking) survey(low int, candidates tally.Falling) (found map[int][]uin
 		return err == nil && !crowded
 	})
 	return found, whole, cmp.Or(err, listErr)
+}
+
+// scoutFrom has the next few candidates scouted, and returns the finding before the last of them.
+func (r *ranking) scoutFrom(first uint64, candidates tally.Falling) uint64 {
+	next := []uint64{first}
+	_ = candidates(first, func(finding uint64) bool { // the survey will meet any error
+		if _, known := r.counts[finding]; !known && finding != first {
+			next = append(next, finding)
+		}
+		return len(next) < scouted
+	})
+	r.scout.ahead(next)
+	return max(next[len(next)-1], 1) - 1
 }
 
 // listCount lists those of some findings that have the present count, and moves on past it.
@@ -210,7 +198,7 @@ func (r *ranking) offer(finding uint64) bool {
 	return !r.ended
 }
 
-// rank returns the count that a finding is ranked by, or noMatch. It leaves the filters on text, which take longest, to pickRanked.
+// rank returns the count that a finding is ranked by, or noMatch. It may leave the filters on text to pickRanked.
 func (r *ranking) rank(finding uint64) (count int, err error) {
 	count = noMatch
 	if finding < r.at.Claims {

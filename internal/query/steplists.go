@@ -63,6 +63,29 @@ type stepLists struct {
 	v       *View
 	finding uint64
 	early   *earlyLists
+	steps   uint64 // about so many, in those of an excerpt
+	// crowded is nil, or has a bit for each list with several steps, and for some others.
+	crowded []uint64
+}
+
+// findCrowded goes once over all the lists. To look up a name takes about as long as to pass fifty, and most runs are reported once.
+func (l *stepLists) findCrowded() error {
+	const mostWords = 1 << 20
+	crowded := make([]uint64, min(l.steps/8+1, mostWords))
+	add := func(list tally.StepList) { crowded[uint64(list)/64%uint64(len(crowded))] |= 1 << (list % 64) }
+	for _, list := range l.early.lists {
+		add(list)
+	}
+	err := l.v.Index.EachCrowdedList(l.finding, add)
+	if err == nil {
+		l.crowded = crowded
+	}
+	return err
+}
+
+// isLone is true only of a list that has at most one step.
+func (l *stepLists) isLone(list tally.StepList) bool {
+	return l.crowded != nil && l.crowded[uint64(list)/64%uint64(len(l.crowded))]>>(list%64)&1 == 0
 }
 
 func (v *View) listsOf(finding uint64, family listFamily) (_ *stepLists, err error) {
@@ -74,7 +97,7 @@ func (v *View) listsOf(finding uint64, family listFamily) (_ *stepLists, err err
 		}
 		v.earlyLists.put(key, early)
 	}
-	return &stepLists{v, finding, early}, nil
+	return &stepLists{v: v, finding: finding, early: early}, nil
 }
 
 func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, error) {
@@ -90,10 +113,20 @@ func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, e
 		place uint16
 	}
 	var entries []entry
-	e := new(earlyLists)
-	for i := 0; i < len(steps) && err == nil; i++ {
-		e.steps = append(e.steps, tally.Listed{Clock: steps[i].Clock, Seq: steps[i].Seq})
-		err = v.eachListOf(&steps[i], family, func(list tally.StepList) { entries = append(entries, entry{list, uint16(i)}) })
+	var mu sync.Mutex
+	err = cmp.Or(err, v.sideBySide(len(steps), readerShare, func(w worker, from, to int) (err error) {
+		var own []entry
+		for i := from; i < to && err == nil; i++ {
+			err = w.eachListOf(&steps[i], family, func(list tally.StepList) { own = append(own, entry{list, uint16(i)}) })
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		entries = append(entries, own...)
+		return err
+	}))
+	e := &earlyLists{steps: make([]tally.Listed, len(steps))}
+	for i := range steps {
+		e.steps[i] = tally.Listed{Clock: steps[i].Clock, Seq: steps[i].Seq}
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Or(cmp.Compare(a.list, b.list), cmp.Compare(a.place, b.place)) })
 	entries = slices.Compact(entries)
@@ -105,13 +138,13 @@ func (v *View) readEarlyLists(finding uint64, family listFamily) (*earlyLists, e
 }
 
 // eachListOf calls fn with those of a family's lists that a step belongs in.
-func (v *View) eachListOf(s *tally.Step, family listFamily, fn func(tally.StepList)) error {
-	names, err := v.Index.NamesOf(s)
+func (w worker) eachListOf(s *tally.Step, family listFamily, fn func(tally.StepList)) error {
+	names, err := w.Index.NamesOf(s)
 	if err != nil || family == listsOfSteps {
 		tally.EachListOfStep(&s.Claim, names, fn)
 		return err
 	}
-	h, err := v.Load(s.Seq)
+	h, err := w.log.Load(s.Seq)
 	if family == listsOfEvidence {
 		tally.EachListOfEvidence(&s.Claim, h.Evidence, names[0], fn)
 	} else {
@@ -120,18 +153,9 @@ func (v *View) eachListOf(s *tally.Step, family listFamily, fn func(tally.StepLi
 	return err
 }
 
-// eachStep calls fn for a finding's steps in [from, to), in order, until it fails.
+// eachStep calls fn for a finding's steps in [from, to), in order, until it fails. Their sums may be left out.
 func (v *View) eachStep(finding, from, to uint64, fn func(*tally.Step) error) (err error) {
-	listErr := v.Index.EachInFinding(finding, from, func(r *tally.Row) bool {
-		if r.Seq >= to || r.Role == counting.Bystander {
-			return r.Seq < to
-		}
-		var s tally.Step
-		if s, err = v.Index.StepOf(r); err == nil {
-			err = fn(&s)
-		}
-		return err == nil
-	})
+	listErr := v.Index.EachStepIn(finding, from, to, func(s *tally.Step) bool { err = fn(s); return err == nil })
 	return cmp.Or(err, listErr)
 }
 
