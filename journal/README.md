@@ -77,6 +77,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Expiry leaves the pool alone](design/expiry-leaves-the-pool-alone.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Late copies of a run](design/late-copies-of-a-run.md) (superseded)
+- [Remembering counts between cuts](design/remembering-counts.md)
 - [Seal, then mark](design/seal-then-mark.md)
 - [Taking old claims back](design/taking-old-claims-back.md) (superseded)
 - [Taking room back](design/taking-room-back.md) (superseded)
@@ -278,6 +279,10 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [An outside test of ephemeral nodes and totals](measurements/an-outside-test-of-fleets-and-totals.md)
 - [The open bugs, and the leads that nobody has tried](measurements/open-bugs.md)
 - [Trying to break backups and the mending of the log](measurements/trying-to-break-backups-and-mending.md)
+
+### Expiry
+
+- [A cut of 160 million claims](measurements/a-cut-of-160-million-claims.md)
 
 ### Measuring speed
 

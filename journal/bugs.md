@@ -32,6 +32,7 @@ A model sorted the older entries into areas, by their words and titles.
 - [1030. No policy bounded the store](bugs/1030-no-policy-bounds-the-store.md)
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
 - [1771: Frequent voids held up every drop](bugs/1771-frequent-voids-held-up-every-drop.md)
+- [9700. A cut hid a regression](bugs/9700-a-cut-hid-a-regression.md)
 
 ### Importing
 

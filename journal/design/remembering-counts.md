@@ -45,7 +45,7 @@ CPU seconds of all cuts but the first. Each column adds to the one before. One r
 | One crash of 350,000 runs under a total, 2 cuts | 14.9 | 14.6 | 5.7 | |
 | Its live heap, MiB | 359 | 321 | 204 | |
 
-LONGRUNS
+Two more runs of the long test's store, old and new in turn, took 25.1 and 29.3 s before, and 7.4 and 6.3 now. Its first cut took 1.7 to 2.2 s in either build.
 
 On a quiet machine, in turn, a lifelike store of 1.1 million took 5.9, 8.9 and 6.2 s for its first cut, and now 6.4, 8.8 and 5.9. Its second took 6.4, 7.9 and 7.3, and now 4.1, 4.0 and 2.6.
 Those runs were stopped by a time limit before their third cut. The lifelike traffic is that of [a generator that is not in the tree](../paths/lifelike-traffic.patch).

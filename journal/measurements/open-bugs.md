@@ -11,6 +11,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [8653b](../design/a-resolve-names-its-claims.md) | A resolve names its finding's latest 32,768 claims. It hides a regression that an agent's own clock dates among the older ones, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
 | Wrong answer | [8501b](../bugs/8501-from-now-went-by-dates.md) | A new `watch --from now` skips a bug that only backdated claims confirm before its node has filled an empty disk. | [8501b](../../test/open/8501b-a-pager-from-now-skips-backdated-news-on-an-empty-disk.py) |
 | Wrong answer | [9601](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | After a resolve, one log that is imported under two methods' names gives two open methods. | [9601](../../test/open/9601-one-log-gives-two-open-methods.py) |
+| Wrong answer | [9700b](../bugs/9700-a-cut-hid-a-regression.md) | By reading: a cut may drop an origin's middle sighting that only one resolve closes. If that resolve is then retracted, and another closes the first and the last, the bug does not reopen. | None |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
@@ -20,6 +21,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | [1020](../../test/open/1020-a-crash-and-a-new-address-leave-a-node-uncovered.py) |
 | Hang or refusal | [005](../bugs/005-a-node-that-stayed-behind.md) | A restarted node whose marking takes longer than the step and the grace is never ready. Two of its sightings had no known cause. | [005](../../test/open/long/005-starved-node-stays-a-cut-behind.py) |
 | Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | [1303](../../test/open/long/1303-a-node-that-falls-far-behind-fills-its-disk.py) |
+| Hang or refusal | [9701](a-cut-of-160-million-claims.md) | In 1 GiB with 3,000 IOPS, marking 160 million claims delays live claims by 2 to 7 s. No such cut was seen to end. | None |
 | Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | [1771](../../test/open/long/1771-a-cut-stalls-on-busy-cores.py) |
 | Hang or refusal | [K30](../bugs/K30-a-batch-has-no-time-limit.md) | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
 | Hang or refusal | [508](../bugs/508-long-split.md) | The brief's own ten-minute split took 138 s to heal on 1,000 nodes with a quarter of a core each, against 60. Before 0.3.0, 800 nodes with half a core took 57 s, and heals have since become slower. | [508](../../test/open/long/508-long-split.py) |
