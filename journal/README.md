@@ -202,6 +202,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Positions in place of keys](design/positions-in-place-of-keys.md)
 - [When to leave an uplink, and which to take](design/silent-uplinks.md)
 - [Watermarks under a slewed clock](design/slewed-clocks.md)
+- [Smaller rules of the mesh and the store](design/smaller-rules-of-the-mesh-and-store.md)
 - [Splitting second copies by their jobs](design/splitting-copies.md)
 - [What breaks next: 10,000 nodes](design/ten-thousand-nodes.md)
 - [The pace of waves](design/the-pace-of-waves.md)
@@ -292,6 +293,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [What the fixes cost together](measurements/cost-of-the-fixes.md)
 - [Where a claim's CPU went](measurements/cpu-per-claim.md)
 - [A thousand nodes on one machine](measurements/crowded-machine.md)
+- [Figures beside the third release](measurements/figures-beside-the-third-release.md)
 - [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
