@@ -1,6 +1,7 @@
 """The faults, and the limits that a lab must keep through them."""
 
 import asyncio
+import re
 import shutil
 import signal
 import subprocess
@@ -163,6 +164,33 @@ async def refill(lab: Lab) -> None:
     )
 
 
+async def zones(lab: Lab) -> None:
+    sets = ["{ " + ", ".join(hosts) + " }" for hosts in lab.zones]
+    rules = "".join(f"ip saddr {zone} ip daddr {zone} counter accept; " for zone in sets)
+    rules += "ip saddr != 127.0.0.0/16 ip daddr != 127.0.0.0/16 counter;"
+    table = f"table ip zones {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
+
+    async def crossing(work: Awaitable[None]) -> float:
+        subprocess.run(["nft", table], check=True)
+        await work
+        listed = subprocess.check_output(["nft", "list table ip zones"], text=True)
+        subprocess.run(["nft", "delete table ip zones"], check=True)
+        counts = [int(count) for count in re.findall(r"bytes (\d+)", listed)]
+        return 100 * counts[-1] / sum(counts)
+
+    async def refills() -> None:
+        for node in lab.random.sample(lab.nodes, 10):
+            await node.stop(signal.SIGTERM)
+            shutil.rmtree(node.dir / "data")
+            node.start()
+            await lab.agree()
+
+    await lab.steady()
+    lab.figures["crossing_percent"] = await crossing((await Meter(lab).begin()).end(now(), 20))
+    await lab.fill(args.backlog, [lab.nodes])
+    lab.figures["refill_crossing_percent"] = await crossing(refills())
+
+
 SCENARIOS: dict[str, Callable[[Lab], Awaitable[None]]] = dict(
     idle=idle,
     calm=calm,
@@ -173,9 +201,11 @@ SCENARIOS: dict[str, Callable[[Lab], Awaitable[None]]] = dict(
     cut=cut,
     split=split,
     refill=refill,
+    zones=zones,
 )
 # A figure above its limit is a miss.
 LIMITS = dict(
     reads_refused=0, publishes_refused=0, probes_refused=0, p99_ms=1000, settled_s=15, agreed_s=5, not_ready=0
 )
+LIMITS |= dict(crossing_percent=15, refill_crossing_percent=15)
 SPLIT_LIMITS = dict(settled_s=60, level_s=60, p99_ms=2000, heal_us_per_missing_claim=25)

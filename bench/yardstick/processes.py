@@ -131,7 +131,9 @@ class Lab:
         self.figures: dict[str, float] = {}
         machines = max(2, args.nodes // PER_MACHINE)
         hosts = ",".join(f"127.{1 + m % 2}.{m // 500}.{1 + m // 2 % 250}" for m in range(machines))
-        self.run("cluster", "init", "--dir", self.dir, "--nodes", args.nodes, "--hosts", hosts)
+        zones = ["--zones", "a,b,c"] if args.scenario == "zones" else []
+        self.run("cluster", "init", "--dir", self.dir, "--nodes", args.nodes, "--hosts", hosts, *zones)
+        self.zones = [hosts.split(",")[zone::3] for zone in range(3)]
         self.cluster = json.loads((self.dir / "cluster.json").read_text())
         self.nodes = [Node(self, entry) for entry in self.cluster["nodes"]]
         self.halves = [[n for n in self.nodes if n.host.startswith(f"127.{side}.")] for side in (1, 2)]

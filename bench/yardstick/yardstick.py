@@ -12,6 +12,7 @@
   cut     a policy drops old claims, during bursts
   split   the halves are apart while each takes --backlog claims, and then heal under load
   refill  one wiped node refills on an idle lab: the plain cost of a claim, to set beside a heal's
+  zones   in three zones: the share of the bytes between peers that cross, under load and in ten refills
 
 It needs Linux, Python 3.11, ip and nft, and runs in a network namespace of its own. Stores go under
 $TMPDIR: use tmpfs. The nodes share --cores, in machines of ten nodes. The load (`echomem load`, with 4x

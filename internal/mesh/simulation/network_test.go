@@ -108,6 +108,9 @@ func (e *end) send(frame []byte) {
 		return
 	}
 	n := e.node
+	if w.carried != nil && frame != nil {
+		w.carried(n, far.node, w.sizeOf(frame))
+	}
 	n.sentBy = max(n.sentBy, w.now)
 	if n.perByte > 0 && frame != nil {
 		n.sentBy += n.perByte * time.Duration(w.sizeOf(frame))

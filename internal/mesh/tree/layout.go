@@ -9,16 +9,22 @@ import (
 // fanOut keeps 1,111 nodes within three hops of a root.
 const fanOut = 10
 
-// layout gives each node a place in one tree's heap.
+// layout gives each node a place in one tree, and a parent in an earlier place.
 //
 // The hosts are divided in two by name, and each tree puts the nodes of its own half first. Within a half, the first
 // tree goes by rising rank and the second by falling. So no node is an inner one of both trees, and nor is any host,
 // unless one half has under a tenth of the nodes.
 //
 // Ephemeral nodes follow all permanent ones, by rank alone. So a slot that moves to another host moves nobody's place.
+//
+// The nodes of each zone make a heap, and so do the tops of those. So a wave crosses to each zone once. The places
+// themselves do not depend on zones, since nodes that differed on their order could make a cycle.
 type layout struct {
 	// ranks is by place, and places by rank. A node that is off the roster comes last in both.
 	ranks, places []int
+	// heaps has, by place, the heap in which that has its parent. all has every place.
+	heaps []*heap
+	all   heap
 }
 
 func newLayout(r *roster.Roster, tree int) layout {
@@ -44,23 +50,32 @@ func newLayout(r *roster.Roster, tree int) layout {
 	}
 	l := layout{ranks: slices.Concat(own, other, ephemeral, []int{r.Len()}), places: make([]int, r.Len()+1)}
 	for place, rank := range l.ranks {
-		l.places[rank] = place
+		l.places[rank], l.all = place, append(l.all, place)
 	}
+	l.heaps = heapsByZone(r, l.ranks)
 	return l
 }
 
-// heapParent returns the place of a place's parent in the heap. Each level is dealt in turn to the one above, so the
-// subtrees stay even while the last level is part full. Place 0 has none, and gets itself.
-func heapParent(place int) int {
-	first, _ := heapLevel(place)
-	above, end := heapLevel(first - 1)
-	return above + (place-first)%(end-above)
+// heapsByZone returns the heaps of a layout. A node whose zone has no permanent one goes with the root's, so that no empty slot is a top.
+func heapsByZone(r *roster.Roster, ranks []int) []*heap {
+	tops, first := &heap{0}, &heap{0}
+	heaps, zones := []*heap{tops}, map[string]*heap{}
+	if r.Len() > 0 {
+		zones[r.Nodes[ranks[0]].Zone] = first
+	}
+	for place := 1; place < len(ranks); place++ {
+		in := first
+		if rank := ranks[place]; rank < r.Len() {
+			if n := &r.Nodes[rank]; zones[n.Zone] != nil {
+				in = zones[n.Zone]
+			} else if !n.Ephemeral {
+				in, zones[n.Zone] = tops, &heap{place}
+			}
+		}
+		*in, heaps = append(*in, place), append(heaps, in)
+	}
+	return heaps
 }
 
-// heapLevel returns the places [first, end) that share a level of the heap with one.
-func heapLevel(place int) (first, end int) {
-	for first, end = 0, 1; place >= end; {
-		first, end = end, end*fanOut+1
-	}
-	return first, end
-}
+// fit returns how well an uplink in one place suits a node in another.
+func (l *layout) fit(uplink, node int) fit { return l.heaps[node].fit(uplink, node) }

@@ -1,6 +1,6 @@
 // Package tree keeps a node's places in the two trees along which live claims spread.
 //
-// Each tree lays the nodes out as a heap, in an order of its own. A link up always leads to an earlier place, so there
+// Each tree lays the nodes out in heaps, in an order of its own. A link up always leads to an earlier place, so there
 // is no cycle and nothing to agree on. A node that reaches no earlier place is the root of its side.
 //
 // Nobody waits for a tree to be repaired, since the other carries on. So a node leaves its uplink only once that has

@@ -20,16 +20,15 @@ func farther(a, b *links.Link) bool { return a.RoundTrip() > max(farTrip, 4*b.Ro
 // isBetter reports whether l would make a better uplink than the present one.
 //
 // Readiness comes first, and then nearness: each node but the first at a site ends up under one at that site, so a
-// tree crosses to the site once. Last comes the place in the heap, which undoes what failures and a ragged start do.
+// tree crosses to the site once. Last comes the layout, which follows the zones and undoes what failures and a ragged start do.
 func (t *Tree) isBetter(l *links.Link) bool {
 	up := t.uplink.link
 	return !t.record.ready || farther(up, l) || !farther(l, up) && t.isHigher(t.placeOf(l))
 }
 
-// isHigher reports whether a place is this node's parent in the heap, or above its level while the uplink is not.
+// isHigher reports whether a place fits this node better than the uplink's does.
 func (t *Tree) isHigher(place int) bool {
-	ownLevel, _ := heapLevel(t.place())
-	return place == heapParent(t.place()) || place < ownLevel && t.placeOf(t.uplink.link) >= ownLevel
+	return t.layout.fit(place, t.place()) > t.layout.fit(t.placeOf(t.uplink.link), t.place())
 }
 
 // rehome dials some nodes that may be better than the uplink, and reports whether there were any.
@@ -37,7 +36,7 @@ func (t *Tree) rehome() bool {
 	s, up, looks := &t.search, t.uplink.link, 1
 	if up.RoundTrip() > farTrip {
 		looks = fanOut / 2
-	} else if t.record.ready && t.placeOf(up) == heapParent(t.place()) {
+	} else if t.record.ready && t.layout.fit(t.placeOf(up), t.place()) == parent {
 		return false
 	}
 	if len(s.candidates) == 0 {

@@ -113,7 +113,7 @@ func (t *Tree) Adopt(l *links.Link) bool {
 func (t *Tree) leastNeedy() *links.Link {
 	last, latest := t.children[len(t.children)-1].link, -1
 	for _, c := range t.children {
-		if place := t.placeOf(c.link); place > latest && (place == t.roster.Len() || heapParent(place) != t.place()) {
+		if place := t.placeOf(c.link); place > latest && (place == t.roster.Len() || t.layout.fit(t.place(), place) != parent) {
 			last, latest = c.link, place
 		}
 	}
