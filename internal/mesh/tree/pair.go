@@ -113,6 +113,17 @@ func (p *Pair) Keepers() (keepers []*identity.Node) {
 	return keepers
 }
 
+// Root returns that of the first tree, or nil if this node is.
+func (p *Pair) Root() *identity.Node {
+	t := p.trees[0]
+	for _, rank := range t.layout.ranks[:t.place()] {
+		if t.members.Has(rank) {
+			return &t.roster.Nodes[rank]
+		}
+	}
+	return nil
+}
+
 // Children returns how many children the node has in all.
 func (p *Pair) Children() int { return len(p.trees[0].children) + len(p.trees[1].children) }
 

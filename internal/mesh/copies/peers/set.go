@@ -200,6 +200,16 @@ func (s *Set) linked(n *identity.Node) bool {
 	return slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.Link.Peer().Name == n.Name })
 }
 
+// LinkTo returns the peer that is n, which it dials if need be. That counts as a use.
+func (s *Set) LinkTo(n *identity.Node) *Peer {
+	if !s.linked(n) {
+		s.dial(n)
+	}
+	p := s.peers[slices.IndexFunc(s.peers, func(p *Peer) bool { return p.Link.Peer().Name == n.Name })]
+	p.usedAt = s.links.Now()
+	return p
+}
+
 func (s *Set) dial(n *identity.Node) { s.add(s.links.Dial(*n, wire.Copy)) }
 
 func (s *Set) add(l *links.Link) {
