@@ -45,6 +45,9 @@ type Conditions struct {
 	Pulling bool
 
 	Load Load
+	// Rate is the lab's live claims in a second. Late is set while an overload keeps the watermarks old, so that reads are at risk.
+	Rate int
+	Late bool
 	// Urgent is set if the node's uplinks should hear of its queues with each wave.
 	Urgent bool
 	// Occupied is set if live claims take much of its store's time, or it is short of processor.

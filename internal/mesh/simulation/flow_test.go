@@ -16,9 +16,9 @@ import (
 
 const flowStart = time.Hour
 
-type medianAge time.Duration
+type readyAge time.Duration
 
-func (a medianAge) MedianAge() time.Duration { return time.Duration(a) }
+func (a readyAge) ReadyAge() time.Duration { return time.Duration(a) }
 
 // flowOfALeaf returns the window of a node with one uplink.
 func flowOfALeaf(t *testing.T, watermarks time.Duration) (*links.Table, *flow.Window) {
@@ -35,7 +35,7 @@ func flowAmong(t *testing.T, nodes int, watermarks time.Duration) (*links.Table,
 	table := links.New(flowStart, links.Config{Name: "leaf", Enrolment: self.Enrolment(), Registry: lab.Registry(), Rand: rand.New(rand.NewPCG(1, 1))})
 	table.Conditions.Established = true
 	up, _ := table.Roster().View.Node("up")
-	window := flow.New(table, medianAge(watermarks))
+	window := flow.New(table, readyAge(watermarks))
 	window.Add(table.Dial(up, wire.Tree), 0, true)
 	return table, window
 }
@@ -126,7 +126,7 @@ func TestAfterAnOverloadTheWindowShrinksSooner(t *testing.T) {
 func TestANodeThatHearsNoTreeGoesByItsOwnStore(t *testing.T) {
 	table, _ := flowOfALeaf(t, 0)
 	peer, _ := table.Roster().View.Node("up")
-	window, child := flow.New(table, medianAge(0)), table.Dial(peer, wire.Tree)
+	window, child := flow.New(table, readyAge(0)), table.Dial(peer, wire.Tree)
 	window.Add(child, 0, false)
 	window.Hear(child, links.Heard{Heartbeat: &wire.Heartbeat{Behind: []wire.Behind{{Steps: 100, Nodes: 5}}}})
 	atMost(t, "the window closed", 1-window.Share(flow.Standing{Leads: [...]bool{true, true}}).All, 0)

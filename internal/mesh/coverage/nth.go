@@ -2,9 +2,9 @@ package coverage
 
 import "time"
 
-// middle returns the value that would be at len/2 if some were sorted, by quickselect. It reorders them.
-func middle(values []time.Duration) time.Duration {
-	for wanted := len(values) / 2; ; {
+// nth returns the value that would be at an index if some were sorted, by quickselect. It reorders them.
+func nth(values []time.Duration, wanted int) time.Duration {
+	for {
 		pivot, less, more := values[len(values)/2], 0, len(values)
 		for i := 0; i < more; {
 			switch v := values[i]; {
