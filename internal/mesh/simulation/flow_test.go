@@ -25,6 +25,11 @@ func flowOfALeaf(t *testing.T, watermarks time.Duration) (*links.Table, *flow.Wi
 	return flowAmong(t, 2, watermarks)
 }
 
+// hear gives a leaf's window a heartbeat from its uplink.
+func hear(table *links.Table, window *flow.Window, heartbeat wire.Heartbeat) {
+	window.Hear(table.All()[0], links.Heard{Heartbeat: &heartbeat, At: table.Now()})
+}
+
 func flowAmong(t *testing.T, nodes int, watermarks time.Duration) (*links.Table, *flow.Window) {
 	lab := identitytest.NewLab(t)
 	for i := 2; i < nodes; i++ {
@@ -60,6 +65,43 @@ func TestOldWatermarksNarrowTheWindowOnlyAfterAnOverload(t *testing.T) {
 	share := window.Share(flow.Standing{})
 	atMost(t, "the window closed by queues", 1-share.Queues, 0)
 	atMost(t, "the window open after one", share.All, 0.1)
+}
+
+func TestInAHealPublishesGiveWayOnlyToReadsThatAQueuePutsAtRisk(t *testing.T) {
+	const young, old, queue = time.Second, 3 * time.Second, 300 * time.Millisecond
+	for _, c := range []struct {
+		watermarks, behind time.Duration
+		givesWay           bool
+	}{{young, queue, false}, {old, 0, false}, {old, queue, true}} {
+		table, window := flowOfALeaf(t, c.watermarks)
+		table.Conditions.Heal, table.Conditions.Split = links.Healing, true
+		hear(table, window, wire.Heartbeat{Lab: c.behind})
+		gate := flow.NewGate(table)
+		gate.Advance(window.Share(flow.Standing{}), flow.Abroad{})
+		if taken := fill(gate); (taken == 0) != c.givesWay {
+			t.Errorf("watermarks of %v and a queue of %v: %d publishes were taken", c.watermarks, c.behind, taken)
+		}
+	}
+}
+
+func TestANodeThatIsCatchingUpGivesWayWhenItsUplinkDoes(t *testing.T) {
+	for _, watermarks := range []time.Duration{time.Second, 3 * time.Second} {
+		table, inner := flowOfALeaf(t, watermarks)
+		leaf, _ := table.Roster().View.Node("up")
+		child, heartbeat := table.Dial(leaf, wire.Tree), wire.Heartbeat{}
+		inner.Add(child, 0, false)
+		hear(table, inner, wire.Heartbeat{Lab: 300 * time.Millisecond})
+		want := inner.Share(flow.Standing{}).All
+		inner.Tell(child, &heartbeat)
+
+		table, window := flowOfALeaf(t, time.Hour)
+		table.Conditions.Established, table.Conditions.Pulling, table.Conditions.Split = false, true, true
+		heartbeat.Ready = true
+		hear(table, window, heartbeat)
+		if got := window.Share(flow.Standing{}).All; got != want {
+			t.Errorf("its uplink's watermarks are %v old: its share is %v, and that one's %v", watermarks, got, want)
+		}
+	}
 }
 
 func TestALoneWaiterIsRefusedSoonOnlyWhileOthersAre(t *testing.T) {

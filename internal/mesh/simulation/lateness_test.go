@@ -50,7 +50,9 @@ func (w *world) keepIngesting(rate int, until time.Duration) {
 	if held := n.store.log; len(held) > 0 {
 		parents = []int32{held[len(held)-1]}
 	}
-	n.ingest(w.newClaim(n, parents))
+	if n.awake() {
+		n.ingest(w.newClaim(n, parents))
+	}
 	w.after(time.Second/time.Duration(rate), func() { w.keepIngesting(rate, until) })
 }
 
@@ -136,6 +138,37 @@ func TestANodeThatHasMissedLittleCostsItsNeighboursNoPull(t *testing.T) {
 			t.Errorf("%d claims have left a gap on its links", run.To-run.From)
 		}
 	}
+}
+
+// Any peer is some hundred claims ahead, for as long as those take to come.
+func TestNodesThatReturnToABusyLabLeaveNoGapOnTheOthersLinks(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 20})
+	delay := w.delay
+	w.delay = func(from, to int) time.Duration { return delay(from, to) + 60*time.Millisecond }
+	w.keepIngesting(1000, w.now+25*time.Second)
+	var away, others []*node
+	for _, n := range w.all {
+		if n.rank%5 < 2 {
+			away = append(away, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	each(away, (*node).kill)
+	w.run(10 * time.Second)
+	each(away, (*node).start)
+	w.run(15 * time.Second)
+	gaps := 0
+	for _, n := range others {
+		for _, run := range n.store.Runs(nil, 0) {
+			if run.Source&spread.Backlog != 0 {
+				gaps++
+			}
+		}
+	}
+	atMost(t, "gaps", gaps, 0)
+	w.converge(5 * time.Second)
 }
 
 func TestAnOutageMakesNoNodeSendAReport(t *testing.T) {
