@@ -45,7 +45,7 @@ type Conditions struct {
 	Pulling bool
 
 	Load Load
-	// Rate is the lab's live claims in a second. Late is set while an overload keeps the watermarks old, so that reads are at risk.
+	// Rate is the lab's live claims in a second. Late is set while reads are so at risk that nearly all publishes are refused.
 	Rate int
 	Late bool
 	// Urgent is set if the node's uplinks should hear of its queues with each wave.
