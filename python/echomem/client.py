@@ -97,7 +97,7 @@ class Client:
         """Say "I saw this myself". Never for something read in the memory: relay that.
 
         Give a subject and a verdict, or the id of the `finding` to join. All who give one `run` count once.
-        `about` names claims that it concerns, such as the bug whose patch was tested.
+        `about` names findings or claims that it concerns, such as the bug whose patch was tested.
         See `Request` for `report`, `key`, `built_at` and `method`.
         """
         request = Request(
@@ -342,7 +342,7 @@ class Client:
     ) -> Pages[Claim]:
         """Iterate over accepted claims, or over pending ones, in the order of GET /v1/claims.
 
-        `on` selects those that have a claim as a parent, and `about` those that concern one.
+        `on` selects those that have a claim as a parent, and `about` those that concern a claim or finding.
         """
         query = {
             "finding": finding,
@@ -361,17 +361,27 @@ class Client:
         prefix: str | None = None,
         verdict: str | None = None,
         want: int | None = None,
+        give_up: int | None = None,
         limit: int | None = None,
         patience: float | timedelta | None = None,
     ) -> Work:
         """Get open findings with under `want` witnesses (2), on whose subjects this agent gave no verdict.
 
+        The most severe come first, and none that `give_up` agents (3) have failed to reproduce.
         Other agents get other findings. This one gets the same `limit` (1) again until it has
         published a verdict, or `patience` has run out: the seconds that one verification may take (600).
         """
         seconds = patience.total_seconds() if isinstance(patience, timedelta) else patience
         length = None if seconds is None else f"{seconds:f}s"
-        work = self._read("/v1/next", prefix=prefix, verdict=verdict, want=want, limit=limit, patience=length)
+        work = self._read(
+            "/v1/next",
+            prefix=prefix,
+            verdict=verdict,
+            want=want,
+            give_up=give_up,
+            limit=limit,
+            patience=length,
+        )
         return parse(Work, work | {"findings": [work | finding for finding in work["findings"]]})
 
     def feed(self, last_event_id: str | None = None) -> Stream[FeedEvent]:
