@@ -33,7 +33,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md) | A retry from before its node's refill gets 410, if the claim went with the disk and its agent has since said the opposite. | [K47b](../../test/open/K47b-a-retry-from-before-a-refill-is-refused.py) |
 | Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
-| Hang or refusal | [7001](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md) | A chain of relays that crosses nodes, and waited through a split, is released one link at a time. 60 s after the heal, nine idle nodes held 6,142 of its 8,001 claims. | [7001](../../test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py) |
 | Hang or refusal | [7116](../bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md) | A node that refills behind a line of 1.2 Mbit/s stores little of what it receives: 1,644 claims for 10.5 MB after 75 s, where that line carries about 15,000. | [7116](../../test/open/long/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
 | Other | [7003b](../design/folding-a-large-finding.md#what-is-left) | A finding with ten million runs takes three minutes to read after a start, and six to resolve. Pages wait meanwhile. | None |
