@@ -68,7 +68,7 @@ func TestOldWatermarksNarrowTheWindowOnlyAfterAnOverload(t *testing.T) {
 }
 
 func TestInAHealPublishesGiveWayOnlyToReadsThatAQueuePutsAtRisk(t *testing.T) {
-	const young, old, queue = time.Second, 3 * time.Second, 300 * time.Millisecond
+	const young, old, queue = 2 * time.Second, 4 * time.Second, 300 * time.Millisecond
 	for _, c := range []struct {
 		watermarks, behind time.Duration
 		givesWay           bool
