@@ -1,10 +1,25 @@
-# 7001. A waiting chain that crosses nodes outlasts the heal (open)
+# 7001. A waiting chain that crosses nodes outlasts the heal
 
 One of nine nodes in three zones is cut off, and its agent observes. Agents on the other eight relay that id from one to the next, 8,000 times, and each relay is pending.
 At 8f388021, 60 s after the heal, all nodes held 6,142 of the 8,001 claims, and had used 1.4% of a core each. That is one run, on a busy machine. The fifth promise wants them all by then.
 
 **Cause.** A pending claim is only on its node and one keeper, and pulls bring only accepted claims. So each link is released only after a trip between nodes.
+A small lab with no zones hid this, since its first root keeps every pending claim.
 
-Its case is `test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py`.
+**Fix.** Five seconds after its trees have grown or its pool has shrunk, a node asks the first root which of its pending claims that holds, and lends it the rest. The root then releases the chain in one step.
+It holds them in transit, so no promise rests on them, and a root of 0.5.0 does the same. A node waits for a heal or an overload to end first, and does not ask twice about the same claims.
+
+| Turned down, and not built | Why |
+| --- | --- |
+| Sending each pending claim to the root as it is published | The root of one side of a split is not the lab's afterwards. |
+| Lending once a node sees its own pool trickle | Among 800 nodes, each has a link or two of the chain, and sees nothing until its turn. |
+| Lending all the time | A lab with a few claims whose parent never comes would keep a link from each node to the root. |
+| Passing them up the tree | An inner node drops what it forwards while its link is busy, and each lost link costs a trip. |
+
+On real nodes, beside other work, all held the chain 6 s after the heal. c19e5e64 held 4,376 claims after 60 s. Each is one run.
+`TestAWaitingChainThatCrossesNodesIsReleasedAtOnce` replaces the case.
+
+**What it costs.** The first root's pool can fill with other nodes' claims, as it always could without zones. `pending purge` on their own node leaves them there.
+Claims from before the horizon are not lent, so a chain of those is as slow as it was.
 
 Topic: The mesh

@@ -8,7 +8,7 @@ And the lateness began when unpaced backlogs and replays took the cores from the
 
 The rule that we wanted: when everything is slowed down, no node does more work. `TestALabThatIsSlowedDownDoesNoMoreWork` checks it for pulls. Nothing on the wire has changed.
 
-**The collapse is not shown to be gone.** In [the last comparison](#the-finished-build) the finished build collapsed in six runs of six, as 0.5.0 did.
+**The collapse was not yet gone:** see [Publishes give way](publishes-give-way.md). In [the last comparison](#the-finished-build) the finished build collapsed in six runs of six, as 0.5.0 did.
 
 ## A. One gate for bulk work
 
