@@ -19,12 +19,10 @@ A model sorted the older entries into areas, by their words and titles.
 ### Counting
 
 - [K47b. A refilled node refuses an overtaken retry](bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)
-- [389. The upgrade split a finding whose subject has `cve-` after a wide mark](bugs/389-upgrade-splits-a-respelt-subject.md)
 - [730. A late retry on a node that was refilling made a second claim](bugs/730-late-retry-during-a-refill.md)
 - [864. An item that had followed a refused one got a second id](bugs/864-batch-item-followed-a-refused-one.md)
 - [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
 - [5880. A pending retraction in another finding refuses a retry](bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md)
-- [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
 
 ### Expiry
 
@@ -88,6 +86,7 @@ A model sorted the older entries into areas, by their words and titles.
 ### Watches and the pager
 
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
+- [8501. `--from now` went by dates while its node was down](bugs/8501-from-now-went-by-dates.md)
 
 ## Closed
 
@@ -280,6 +279,7 @@ A model sorted the older entries into areas, by their words and titles.
 - [353. Nodes with one digest named different witnesses](bugs/353-witnesses-differed.md)
 - [354. Withholding a witness removed the warning of shared evidence](bugs/354-withholding-hid-shared-evidence.md)
 - [383. `uncounted` left out borrowed derivations](bugs/383-borrowed-left-out-of-uncounted.md)
+- [389. The upgrade split a finding whose subject has `cve-` after a wide mark](bugs/389-upgrade-splits-a-respelt-subject.md)
 - [720. A pending retraction that is over 10 minutes ahead withdraws a later observation](bugs/720-pending-retraction-far-ahead.md)
 - [863. A retry of a tied run during a refill makes a second claim](bugs/863-dated-retry-during-a-refill.md)
 - [866. A retry of a dated resolve during a refill closed a finding again](bugs/866-dated-resolve-during-a-refill.md)
@@ -317,6 +317,7 @@ A model sorted the older entries into areas, by their words and titles.
 - [5500. A retraction of another agent's claim got 201](bugs/5500-a-retraction-of-anothers-claim-gets-201.md)
 - [5935. A batch's moves in one finding kept another open](bugs/5935-one-findings-moves-kept-another-open.md)
 - [5965. On a refilling node, a fast resolve hid a sighting](bugs/5965-a-refilling-node-let-a-fast-resolve-hide-a-sighting.md)
+- [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
 - [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [Two attempts of a resolve made two claims](bugs/9500-two-attempts-of-a-resolve-made-two-claims.md)
 
