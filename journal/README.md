@@ -126,6 +126,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Second copies at keepers](design/keepers.md)
 - [Refusing on the lab's lag](design/overload.md) (superseded)
 - [Paying for memory before it is taken](design/paying-for-memory.md)
+- [Publishes give way before reads do](design/publishes-give-way.md)
 - [Publishing under load, and when to refuse](design/publishing-under-load.md) (superseded)
 - [What the mesh costs a claim, and what is left](design/second-copy-cost.md)
 - [Serving agents in turn](design/serving-agents-in-turn.md)

@@ -73,7 +73,6 @@ A model sorted the older entries into areas, by their words and titles.
 - [2061. A slow machine at the first root slows a crowded lab (open)](bugs/2061-a-slow-machine-at-the-first-root-slows-a-crowded-lab.md)
 - [3102. The heal after a restart feeds itself](bugs/3102-the-heal-after-a-restart-feeds-itself.md)
 - [4218. With one of two dead new machines give no 201](bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md)
-- [7001. A waiting chain that crosses nodes outlasts the heal (open)](bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md)
 - [7116. A new disk on a narrow line stores next to nothing for minutes (open)](bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md)
 - [8350. Slow jobs still make more pulls (open)](bugs/8350-slow-jobs-still-make-more-pulls.md)
 
@@ -959,6 +958,7 @@ A model sorted the older entries into areas, by their words and titles.
 - [5130. A side that stood back shunned quick peers for a minute](bugs/5130-a-stand-shuns-quick-peers.md)
 - [5933. A slow pull of few large claims is never replaced](bugs/5933-a-slow-pull-of-few-large-claims.md)
 - [6200. A crash brought back what a node had owed](bugs/6200-a-crash-brings-back-what-a-node-owed.md)
+- [7001. A waiting chain that crosses nodes outlasts the heal](bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md)
 - [7106. A refilling node fired the critical alert for a split](bugs/7106-a-refill-fired-the-alert-for-a-split.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 - [8800 to 8803. What a test of late nodes found](bugs/8800-what-a-test-of-late-nodes-found.md)
