@@ -192,6 +192,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ### Spreading claims
 
+- [A heap for each zone](design/a-heap-for-each-zone.md)
 - [A wire that can grow](design/a-wire-that-grows.md)
 - [An idle second tree, and what made a claim cheaper instead](design/an-idle-second-tree.md)
 - [A window in place of the lab's lag](design/flow-control.md) (superseded)
