@@ -90,6 +90,9 @@ func (s *Store) PurgePending(origin string) (purged int, err error) {
 // Waiting returns how many claims are pending. It needs no disk.
 func (s *Store) Waiting() int { return s.pool.Size().Blocks }
 
+// CanBorrow is the pool's.
+func (s *Store) CanBorrow(bytes int) bool { return s.pool.CanBorrow(bytes) }
+
 // WaitingBefore is the pool's.
 func (s *Store) WaitingBefore(clock uint64) int { return s.pool.WaitingBefore(clock) }
 

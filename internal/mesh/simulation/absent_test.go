@@ -33,6 +33,8 @@ func (s *memStore) DiscardCopies(ids []claim.ID) {
 
 func (s *memStore) Roomy() bool { return !s.node.cramped }
 
+func (s *memStore) CanBorrow(int) bool { return !s.node.poolHalfFull }
+
 // onlyHolder leaves one copy of a node's pending claim, and returns the node that has it.
 func (w *world) onlyHolder(c int32, home *node) *node {
 	holders := w.pooling(c, home)

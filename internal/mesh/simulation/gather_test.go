@@ -64,3 +64,15 @@ func TestClaimsWhoseParentNeverComesAreLentOnce(t *testing.T) {
 	comeBack()
 	atMost(t, "questions to the root", asked, 0)
 }
+
+func TestARootWhosePoolIsHalfFullBorrowsNothing(t *testing.T) {
+	t.Parallel()
+	w := inZones(t, setup{nodes: 9}, 3, true)
+	w.all[0].poolHalfFull = true
+	c := w.orphans(w.all[3], 1)[0]
+	w.all[6].kill()
+	w.run(2 * time.Second)
+	w.all[6].start()
+	w.run(10 * time.Second)
+	w.must(unless(!w.all[0].store.waits(c)))
+}

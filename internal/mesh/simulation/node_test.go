@@ -58,8 +58,8 @@ type node struct {
 	trunk *trunk
 	// poolRoom, unless it is 0, is how many claims its pool takes.
 	poolRoom int
-	// cramped is set if its disk is nearly full.
-	cramped bool
+	// cramped is set if its disk is nearly full, and poolHalfFull if its pool has no room for loans.
+	cramped, poolHalfFull bool
 	// apart has all of its tree links refused. So are those between two camps.
 	apart bool
 	camp  int

@@ -35,6 +35,14 @@ func (p *Pool) Keeps(id *claim.ID) bool {
 	return slot != 0 && !p.inTransit[slot]
 }
 
+// CanBorrow reports whether so many more bytes would leave half the budget free. Twelve nodes that each lent the first root
+// a tenth of a pool would otherwise have it refuse its own agents.
+func (p *Pool) CanBorrow(bytes int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.charged+int64(bytes) <= p.budget.Bytes/2
+}
+
 // DropTransit is Drop for the blocks in transit from before a clock.
 func (p *Pool) DropTransit(before uint64) int {
 	p.mu.Lock()
