@@ -19,7 +19,15 @@ It holds them in transit, so no promise rests on them, and a root of 0.5.0 does 
 On real nodes, beside other work, all held the chain 6 s after the heal. c19e5e64 held 4,376 claims after 60 s. Each is one run.
 `TestAWaitingChainThatCrossesNodesIsReleasedAtOnce` replaces the case.
 
-**What it costs.** The first root's pool can fill with other nodes' claims, as it always could without zones. `pending purge` on their own node leaves them there.
+**What it costs.** Lent claims take up to half of the first root's pool, or all of it on a root of 0.5.0. `pending purge` on their own node leaves them there.
 Claims from before the horizon are not lent, so a chain of those is as slow as it was.
+
+**Review.** A model that had not written it tried it on real nodes in three zones, and judged the simulated test as strict as the case about what is released, though it has 2,000 links and no real store.
+
+- Loans had no bound. Four nodes of one zone each held 70 claims in pools with room for 243. One restart elsewhere took the root from 70 to 243, and its own agent got 507.
+  A root now borrows only while half its pool stays free, and stopped at 121. Each is one run. Past that, a chain is as slow as it was, and its claims are not offered again until they change.
+- A root was cut off or killed while the claims that it had borrowed were accepted and expired. In 10 runs none came back, and each lent copy went.
+- In 2 of those runs the root still gave 202 for expired claims of which it was the keeper, when the run ended 25 s and 80 s after the heal. The others gave 410.
+  0.5.0 did so in 7 runs of at most 18, after 25 s, so lending is not the cause. The cause was not found.
 
 Topic: The mesh

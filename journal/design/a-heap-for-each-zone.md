@@ -32,4 +32,9 @@ Each rule's simulated scenario fails without it. We did not measure them apart o
 - A zone whose hosts all lie in one half, by name, can have inner nodes of both trees on one host. They are different nodes, unless the zone is so small that it has few leaves.
 - A node of 0.5.0 still prefers its old parent, so the saving comes as the lab is upgraded.
 
+## Review
+
+A model that had not written it upgraded half of 18 loaded nodes in three zones from 0.5.0, cut one zone off, healed it, and wiped another.
+The checker found every promise kept, in two runs with different halves. Nodes of the untouched zone refused at most 5 calls each, and those were not examined.
+
 Topic: Spreading claims
