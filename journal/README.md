@@ -54,6 +54,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Joining findings that are one bug](design/joining.md)
 - [Judging a root in its own finding](design/judging-a-root-at-home.md)
 - [Offering `about`, `stands` and `resolve`](design/offering-about-and-resolve.md)
+- [Saving a fold](design/saving-a-fold.md)
 - [Sharing a chain between findings](design/sharing-a-chain.md)
 - [Summarising ancestors](design/summarising-ancestors.md)
 - [Two histories: a second look](design/two-histories.md)
@@ -76,6 +77,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Expiry leaves the pool alone](design/expiry-leaves-the-pool-alone.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Late copies of a run](design/late-copies-of-a-run.md) (superseded)
+- [Remembering counts between cuts](design/remembering-counts.md)
 - [Seal, then mark](design/seal-then-mark.md)
 - [Taking old claims back](design/taking-old-claims-back.md) (superseded)
 - [Taking room back](design/taking-room-back.md) (superseded)
@@ -267,6 +269,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Readers without a lock](design/readers-without-a-lock.md)
 - [The tally's share of a claim](design/reading-ahead.md)
 - [Reads at 46 million claims](design/reads-at-46-million-claims.md)
+- [Reads that cost what they return](design/reads-that-cost-what-they-return.md)
 - [Sealed segments: the rival to packed claims](design/sealed-segments.md)
 - [Search that ingest does not pay for](design/searching.md)
 - [The calls that were slower than in the release](design/slower-reads.md)
@@ -278,6 +281,10 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [An outside test of ephemeral nodes and totals](measurements/an-outside-test-of-fleets-and-totals.md)
 - [The open bugs, and the leads that nobody has tried](measurements/open-bugs.md)
 - [Trying to break backups and the mending of the log](measurements/trying-to-break-backups-and-mending.md)
+
+### Expiry
+
+- [A cut of 160 million claims](measurements/a-cut-of-160-million-claims.md)
 
 ### Measuring speed
 
