@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/retention", "internal/proof"},
 	{"internal/mesh"},
 	{"internal/publish"},
-	{"internal/web"},
+	{"internal/guest", "internal/web"},
 	{"internal/api"},
 	{"internal/node"},
 	{"internal/cluster"},

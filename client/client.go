@@ -44,6 +44,7 @@ type Client struct {
 	retryFor      time.Duration
 	answerWithin  time.Duration
 	stale, fresh  bool
+	local         bool
 	refuseMissing bool
 	onView        func(View)
 	onProgress    func(share float64)
@@ -80,6 +81,9 @@ func Stale() Option { return func(c *Client) { c.stale, c.fresh = true, false } 
 
 // Fresh has each read wait until the node has heard from 45% of the lab since it began, or fail with 503. It undoes Stale.
 func Fresh() Option { return func(c *Client) { c.stale, c.fresh = false, true } }
+
+// OwnAnswer insists on the node's own answer. Without it, one that is filling its disk passes calls to a peer.
+func OwnAnswer() Option { return func(c *Client) { c.local = true } }
 
 // RefuseMissing makes a publish with missing parents fail with 409 instead of waiting as pending.
 func RefuseMissing() Option { return func(c *Client) { c.refuseMissing = true } }
@@ -206,6 +210,9 @@ func (c *Client) request(ctx context.Context, method, path string, query params,
 	req.Header.Set("Te", "trailers") // by which the node knows that no nginx is in the way
 	if c.operatorToken != "" {
 		req.Header.Set("Operator-Token", c.operatorToken)
+	}
+	if c.local {
+		req.Header.Set(LocalHeader, "true")
 	}
 	if c.prefer != "" {
 		req.Header.Set("Prefer", c.prefer)

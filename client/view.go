@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -12,11 +13,18 @@ const (
 	SyncedAtHeader  = "Echomem-Synced-At" // RFC 3339, or "never"
 )
 
+// ViaHeader names the peer that gave an answer for a node that is catching up. LocalHeader, as "true" in a request, forbids that.
+const (
+	ViaHeader   = "Echomem-Via"
+	LocalHeader = "Echomem-Local"
+)
+
 // View says how much of the lab an answer reflects.
 type View struct {
 	Connected int        `json:"connected" doc:"The nodes whose acknowledged claims and records this node holds, as of at most 5 s ago. It counts itself."`
 	Roster    int        `json:"roster" doc:"The nodes in the lab."`
 	SyncedAt  *time.Time `json:"synced_at" doc:"The answer reflects all that the connected nodes acknowledged before this; null if never."`
+	Via       string     `json:"via,omitempty" doc:"The peer that answered, if this node is catching up. The rest is then what that one covers."`
 }
 
 // Partial reports whether the node covers only part of the lab, so that counts may be wrong either way.
@@ -33,6 +41,7 @@ func (v View) Least(other View) View {
 	if other.Roster-other.Connected > v.Roster-v.Connected {
 		v.Connected, v.Roster = other.Connected, other.Roster
 	}
+	v.Via = cmp.Or(v.Via, other.Via)
 	if other.SyncedAt == nil || v.SyncedAt != nil && other.SyncedAt.Before(*v.SyncedAt) {
 		v.SyncedAt = other.SyncedAt
 	}
@@ -49,7 +58,7 @@ func (v View) Caveat() string {
 
 // viewOf returns nil for a reply that is not a node's.
 func viewOf(header http.Header) *View {
-	var v View
+	v := View{Via: header.Get(ViaHeader)}
 	if _, err := fmt.Sscanf(header.Get(ConnectedHeader), "%d/%d", &v.Connected, &v.Roster); err != nil {
 		return nil
 	}

@@ -137,11 +137,17 @@ func (s *server) requireOperator(given, why string) error {
 }
 
 func authenticate(keyring *identity.Keyring, r *http.Request) (*identity.AgentKey, error) {
+	if v, passed := r.Context().Value(visitKey{}).(*visit); passed {
+		return judgeKey(keyring.Visitor(v.agent, v.node.Name))
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, refuseField(client.ProblemUnauthenticated, "Authorization", "must be Bearer and an agent's token")
 	}
-	agent, err := keyring.Lookup(strings.TrimSpace(token))
+	return judgeKey(keyring.Lookup(strings.TrimSpace(token)))
+}
+
+func judgeKey(agent *identity.AgentKey, err error) (*identity.AgentKey, error) {
 	switch {
 	case errors.Is(err, identity.ErrUnknownToken):
 		return nil, refuseField(client.ProblemUnauthenticated, "Authorization", "no agent on this node has that token")

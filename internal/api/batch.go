@@ -27,6 +27,8 @@ type (
 	}
 )
 
+var errLongBatch = invalid("claims", "has over %d items", client.MaxBatch)
+
 // refusedItem is the result for an item of a batch that was refused.
 type refusedItem struct {
 	Status client.ClaimStatus `json:"status" enum:"refused"`
@@ -92,7 +94,7 @@ func sealItems(c *call, body io.Reader, now time.Time, seal func(publish.Draft) 
 	return eachItem(body, "claims", func(request []byte) error {
 		item++
 		if item == client.MaxBatch {
-			return invalid("claims", "has over %d items", client.MaxBatch)
+			return errLongBatch
 		}
 		err := seal(draftOf(request, now.Add(time.Duration(item)*time.Microsecond)))
 		if err != nil && !errors.Is(err, publish.ErrNoSuchFinding) { // which is the item's alone, even where it gets 503

@@ -27,13 +27,13 @@ type meteredBody struct {
 
 // openBody refuses a declared length for which there is no room now, before reading any of it.
 // The caller releases the body once the reply is sent.
-func (s *server) openBody(c *call, limit, copies int64) (*meteredBody, error) {
+func (l *limits) openBody(c *call, limit, copies int64) (*meteredBody, error) {
 	declared := max(c.request.ContentLength, 0)
 	if declared > limit {
 		return nil, tooLarge(limit)
 	}
 	b := &meteredBody{
-		call: c, announced: s.limits.announced.ShareOf(c.caller()), paid: s.limits.bodies.ShareOf(c.caller()), limit: limit, copies: copies, began: time.Now(),
+		call: c, announced: l.announced.ShareOf(c.caller()), paid: l.bodies.ShareOf(c.caller()), limit: limit, copies: copies, began: time.Now(),
 	}
 	err := b.announced.Grow(bodyCost(declared))
 	if err == nil {

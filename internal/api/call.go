@@ -37,6 +37,7 @@ type call struct {
 	control *http.ResponseController
 	agent   *identity.AgentKey // nil for a public call, or the operator's
 	keyring *identity.Keyring  // which knew the agent's token, if there is one
+	visit   *visit             // set if a guest has passed the call
 	intake  *server            // set if the call brings claims
 	peers   mesh.Status        // as of before the store was read
 	out     outbox             // what has been encoded and not sent
@@ -53,7 +54,8 @@ type call struct {
 }
 
 func newCall(w http.ResponseWriter, r *http.Request) *call {
-	return &call{Context: r.Context(), request: r, writer: w, control: http.NewResponseController(w)}
+	visit, _ := r.Context().Value(visitKey{}).(*visit)
+	return &call{Context: r.Context(), request: r, visit: visit, writer: w, control: http.NewResponseController(w)}
 }
 
 // caller is the name under which the call's limits are kept. The operator's is empty.

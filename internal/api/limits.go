@@ -32,6 +32,7 @@ type limits struct {
 	streams   *limit.Budget
 	transfers *limit.Budget // exports and imports
 	restores  *limit.Budget // of parcels, each of which may take 60 MiB
+	guests    *limit.Budget // connections, by the guest's name
 	// These pay for outboxes, in bytes. A read that finds no room is refused. The others wait.
 	replies, results, events *limit.Budget
 
@@ -57,6 +58,7 @@ func newLimits(connections, cores int) limits {
 		streams:   limit.NewBudget("streams", calls/16, calls, 2*calls),
 		transfers: limit.NewBudget("exports and imports", 1, 16, 32),
 		restores:  limit.NewBudget("restores", 1, 2, 4),
+		guests:    limit.NewBudget("guests", 8, calls/2, 2*calls),
 		replies:   limit.NewBudget("large replies", 8<<20, 64<<20, 128<<20),
 		results:   limit.NewBudget("large results", maxClaimBytes, 16<<20, 32<<20),
 		events:    limit.NewBudget("large events", 4*maxStepBytes, 32<<20, 64<<20),

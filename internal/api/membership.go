@@ -90,7 +90,7 @@ func (s *server) getRecords(*call, *struct{}) (client.Records, error) {
 // addRecords needs no privilege of the caller: a record proves itself by its signature.
 // withJSON decodes a whole body of at most so many bytes, and keeps its share of memory while use runs.
 func withJSON[I, O any](s *server, c *call, most int64, use func(*call, I) (O, error)) (reply O, err error) {
-	body, err := s.openBody(c, most, 3) // in pieces, joined, and decoded
+	body, err := s.limits.openBody(c, most, 3) // in pieces, joined, and decoded
 	if err != nil {
 		return reply, err
 	}

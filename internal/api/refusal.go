@@ -14,6 +14,7 @@ import (
 	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -59,6 +60,7 @@ var causes = []struct {
 	{store.ErrBadSignature, client.ProblemInvalid, "signature", "does not match the payload and its signer's key"},
 	{store.ErrOtherLab, client.ProblemInvalid, "payload", "was signed in another lab"},
 	{store.ErrUnknownEnrolment, client.ProblemInvalid, "payload", "names an enrolment that this node does not hold"},
+	{publish.ErrUnsigned, client.ProblemUnavailable, "", "the agent's node did not sign the claim"},
 	{context.DeadlineExceeded, client.ProblemTooSlow, "", "the exact answer took too long, and no partial one is given"},
 	{context.Canceled, client.ProblemUnavailable, "", "the request was cancelled, or the node is stopping"},
 }

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"tallowreach.example/echomem/claim"
 )
 
 // KeySuffix ends the name of each file that a Keyring reads.
@@ -67,6 +69,20 @@ func (k *Keyring) Lookup(token string) (*AgentKey, error) {
 			return nil, ErrUnknownToken
 		}
 	}
+	return k.current(key)
+}
+
+// Visitor is Lookup for an agent of another node, which has checked its token. The result has no private key.
+func (k *Keyring) Visitor(id claim.EnrolmentID, node string) (*AgentKey, error) {
+	enrolment := k.registry.View().byID[id]
+	if enrolment == nil || enrolment.Kind != agentEnrolment || enrolment.Node != node {
+		return nil, ErrUnknownToken
+	}
+	return k.current(&AgentKey{enrolledKey: enrolledKey{enrolment: enrolment}})
+}
+
+// current returns a key with the rights that it has now.
+func (k *Keyring) current(key *AgentKey) (*AgentKey, error) {
 	view := k.registry.Heard()
 	revoked, readOnly := view.rights(key.enrolment)
 	if revoked {

@@ -112,17 +112,16 @@ func (m *Mesh) acceptPeers() {
 			continue
 		}
 		m.running.Go(func() {
-			c := m.admit(m.sockets.wrap(tcp))
+			serve := m.admit(m.sockets.wrap(tcp))
 			<-handshakes
-			if c != nil {
-				m.read(c)
-			}
+			serve()
 		})
 	}
 }
 
-// admit returns the connection once an enrolled peer has shaken hands and the machine has room for it.
-func (m *Mesh) admit(s *socket) (c *conn) {
+// admit returns what serves the connection, once an enrolled peer has shaken hands and the machine has room for it, or else closes it.
+func (m *Mesh) admit(s *socket) (serve func()) {
+	var c *conn
 	began, _ := m.clock.read(time.Now())
 	secure := tls.Server(s, m.tls.Server())
 	var peer identity.Node
@@ -133,7 +132,9 @@ func (m *Mesh) admit(s *socket) (c *conn) {
 	if errors.Is(err, identity.ErrNotAdmitted) {
 		m.log.Debug("refused a caller", "address", s.RemoteAddr(), "error", err)
 	}
-	if err == nil {
+	if err == nil && secure.ConnectionState().ServerName == guestName && m.state.Guests != nil {
+		return func() { m.state.Guests(m.ctx, secure, peer) }
+	} else if err == nil {
 		m.input(func(now time.Duration) {
 			if id := m.machine.Admit(now, began, peer); id != 0 {
 				c = m.newConn(id)
@@ -142,9 +143,9 @@ func (m *Mesh) admit(s *socket) (c *conn) {
 		})
 	}
 	if c == nil {
-		_ = s.Close()
+		return func() { _ = s.Close() }
 	}
-	return c
+	return func() { m.read(c) }
 }
 
 // handshake closes the socket if it fails.

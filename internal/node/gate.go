@@ -1,11 +1,15 @@
 package node
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/internal/api"
+	"tallowreach.example/echomem/internal/guest"
+	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/progress"
 )
@@ -13,22 +17,24 @@ import (
 // gatePatience lets a request wait for a store that is about to open.
 const gatePatience = time.Second
 
-// A gate passes requests to the API while the store is open, and refuses them otherwise.
+// A gate passes requests to the API while the store is open, and refuses them otherwise. A guest's may go to a peer instead.
 // Only one goroutine may shut and open it.
 type gate struct {
 	registry *identity.Registry
+	guest    *guest.Guest
+	passer   *api.Passer
 	state    atomic.Pointer[gateState]
 }
 
 type gateState struct {
-	api     http.Handler // nil while shut
+	api     *api.Server // nil while shut
 	reason  string
 	rebuild progress.Report
 	opened  chan struct{} // closed when the gate next opens
 }
 
-func newGate(registry *identity.Registry) *gate {
-	g := &gate{registry: registry}
+func newGate(away *guest.Guest, keyring *identity.Keyring) *gate {
+	g := &gate{registry: away.Registry, guest: away, passer: api.NewPasser(away, keyring, httpserver.ConnectionLimit())}
 	g.shut("the node is opening its store")
 	return g
 }
@@ -49,11 +55,11 @@ func (g *gate) rebuilding(r progress.Report) {
 	g.state.Store(&state)
 }
 
-func (g *gate) open(handler http.Handler) { close(g.state.Swap(&gateState{api: handler}).opened) }
+func (g *gate) open(handler *api.Server) { close(g.state.Swap(&gateState{api: handler}).opened) }
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	state := g.state.Load()
-	if state.api == nil {
+	if state.api == nil && !g.guest.Passing() {
 		select {
 		case <-state.opened:
 		case <-time.After(gatePatience):
@@ -61,9 +67,20 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		state = g.state.Load()
 	}
-	if state.api != nil {
+	if r = g.passer.Serve(w, r, state.api); r == nil {
+		return
+	} else if state.api != nil {
 		state.api.ServeHTTP(w, r)
 		return
 	}
 	api.Unavailable(state.reason, len(g.registry.View().Permanent()), state.rebuild).ServeHTTP(w, r)
+}
+
+// serveGuest is that of a mesh.Config.
+func (g *gate) serveGuest(ctx context.Context, conn net.Conn, from identity.Node) {
+	if own := g.state.Load().api; own != nil {
+		own.ServeGuest(ctx, conn, from)
+	} else {
+		_ = conn.Close()
+	}
 }

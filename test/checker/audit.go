@@ -95,7 +95,7 @@ func (k *checker) judgeAbsent(c *claim, horizon history.Time) {
 		k.fail(Keeps, nil, "%s %s got a 201 from %s at %v, expired, and is pending again", c.request.Kind, c.id, c.node, c.acks[0].end)
 	case c.answered(httpapi.Stored):
 		k.fail(Survives, nil, "%s %s got a 201 from %s at %v and is lost", c.request.Kind, c.id, c.node, c.acks[0].end)
-	case k.owes(c, never, never, httpapi.Local):
+	case k.isKept(c, never, never, httpapi.Local):
 		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the disk was kept", c.id, c.node, c.acks[0].end)
 	case slices.ContainsFunc(k.drained[c.node], func(e *history.Event) bool { return k.owes(c, e.Start, e.End, httpapi.Local) }):
 		k.fail(Survives, nil, "%s got a 202 local from %s at %v and is lost, though the node was drained", c.id, c.node, c.acks[0].end)

@@ -80,6 +80,7 @@ func (k *checker) judge(e *history.Event) {
 		return
 	}
 	v := k.viewOf(e)
+	k.judgePassed(e)
 	switch e.Op {
 	case history.Publish:
 		k.judgePublish(v)
@@ -178,6 +179,9 @@ func (k *checker) fail(p Promise, e *history.Event, format string, args ...any) 
 		example = fmt.Sprintf("%s on %s at %v: %s", e.Op, e.Node, e.Start, example)
 		if e.Covers != nil {
 			example += fmt.Sprintf(" (connected %d/%d, synced at %v)", e.Covers.Connected, e.Covers.Roster, history.Time(e.Covers.SyncedAt))
+		}
+		if via := viaOf(e); via != "" {
+			example += " via " + via
 		}
 	}
 	k.report.Examples[p] = append(k.report.Examples[p], example)

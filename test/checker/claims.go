@@ -92,7 +92,7 @@ func (k *checker) judgeRead(v view) {
 		k.fail(CatchesUp, v.Event, "%d for %s, which every node held at %v", v.Code, c.id, c.everywhere)
 	case v.covers(c):
 		k.fail(Covers, v.Event, "%d for %s, which %s acknowledged: %+v", v.Code, c.id, c.node, c.acks)
-	case v.Code == http.StatusNotFound && c.node == v.Node && v.owes(c, v.Start, v.End, httpapi.Pending):
+	case v.Code == http.StatusNotFound && v.ownsUpTo(c, httpapi.Pending):
 		k.fail(OrphansWait, v.Event, "404 for %s, which it took as pending", c.id)
 	}
 }

@@ -84,7 +84,7 @@ func (m *model) skewsOf(node string, from, to history.Time) []time.Duration {
 // time after c was acknowledged. A 202 is excused once its only disk is lost, and a 201 never.
 func (v view) covers(c *claim) bool {
 	return slices.ContainsFunc(c.acks, func(a ack) bool {
-		return a.end < v.covered && (a.stored() || a.local() && !v.lostDisk(c.node, a.start, v.End))
+		return a.end < v.covered && (a.stored() || a.local() && !v.lostDisk(a.holder(c), a.start, v.End))
 	})
 }
 

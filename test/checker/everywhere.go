@@ -25,7 +25,7 @@ type nodeAt struct {
 // learnReply keeps what the headers of some replies say.
 func (m *model) learnReply(e *history.Event) {
 	at := (nodeAt{e.Node, e.End / history.Time(vouchGap.Microseconds())})
-	if e.Op == history.Read && e.Code/100 == 2 && !e.Final && e.Covers != nil && e.Covers.Full() {
+	if e.Op == history.Read && e.Code/100 == 2 && !e.Final && e.Covers != nil && e.Covers.Full() && e.Covers.Via == "" {
 		if first := m.replies[at]; first == nil || e.End < first.End {
 			m.replies[at] = &history.Event{Op: e.Op, Node: e.Node, Start: e.Start, End: e.End, Code: e.Code, Covers: e.Covers}
 		}

@@ -39,7 +39,7 @@ func (v view) refilledSince(at history.Time) bool {
 type servedRead struct{ start, end history.Time }
 
 func (m *model) learnRead(e *history.Event) {
-	if e.Code == http.StatusOK {
+	if e.Code == http.StatusOK && viaOf(e) == "" {
 		m.served[e.Node] = append(m.served[e.Node], servedRead{e.Start, e.End})
 	}
 }

@@ -34,9 +34,9 @@ func (v view) mustHold(c *claim) bool {
 	return !v.mayHaveExpired(c) && (c.everywhere <= v.Start || v.covers(c)) || v.ownAck(c)
 }
 
-// ownAck reports whether the node has c on its own disk, caught up or not.
+// ownAck reports whether the node has c on its own disk, caught up or not, or has just had a peer store it.
 func (v view) ownAck(c *claim) bool {
-	return c.node == v.Node && !v.mayHaveExpired(c) && v.owes(c, v.Start, v.End, httpapi.Stored, httpapi.Local)
+	return !v.mayHaveExpired(c) && v.ownsUpTo(c, httpapi.Stored, httpapi.Local)
 }
 
 // mayHold reports whether the node can have accepted c.

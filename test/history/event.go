@@ -74,6 +74,7 @@ const (
 	Retained  Op = "retained"  // Policy was set. If Before is not 0, every node had a later one by then
 	Drained   Op = "drained"   // `echomem drain` succeeded on Node
 	Doubled   Op = "doubled"   // Node, whose agents had stopped, said that none of its claims had only one copy
+	Ended     Op = "ended"     // Node's process was killed or stopped
 	Left      Op = "left"      // Node was drained and stopped for good
 )
 

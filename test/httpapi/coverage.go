@@ -12,6 +12,8 @@ type Coverage struct {
 	Roster    int `json:"roster"`
 	// SyncedAt is in microseconds since 1970 on the node's clock. It is 0 if the reply gave none.
 	SyncedAt int64 `json:"synced_at,omitempty"`
+	// Via names the peer that answered for the node, if any did.
+	Via string `json:"via,omitempty"`
 }
 
 // Full reports whether the reply speaks for the whole lab.
@@ -27,5 +29,6 @@ func coverageOf(header http.Header) (c Coverage) {
 	if at, err := time.Parse(time.RFC3339Nano, header.Get("Echomem-Synced-At")); err == nil {
 		c.SyncedAt = at.UnixMicro()
 	}
+	c.Via = header.Get("Echomem-Via")
 	return c
 }

@@ -65,6 +65,7 @@ func (l *Lab) Stop(nodes ...int) {
 }
 
 func (l *Lab) end(signal syscall.Signal, nodes []int) {
+	start := history.Now()
 	for _, node := range nodes {
 		if p := l.processes[node]; p != nil {
 			p.doomed.Store(true)
@@ -80,6 +81,7 @@ func (l *Lab) end(signal syscall.Signal, nodes []int) {
 		<-p.exited
 		overdue.Stop()
 		l.processes[node] = nil
+		l.record(history.Event{Op: history.Ended, Node: l.Nodes[node].Name}, start)
 		if signal == syscall.SIGTERM && !p.cmd.ProcessState.Success() {
 			l.t.Errorf("%s did not stop cleanly: %v", l.Nodes[node].Name, p.cmd.ProcessState)
 		}

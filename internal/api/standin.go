@@ -1,0 +1,248 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/guest"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/mesh/clocks"
+	"tallowreach.example/echomem/internal/mesh/coverage"
+	"tallowreach.example/echomem/internal/pause"
+	"tallowreach.example/echomem/internal/publish"
+	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store"
+)
+
+// This file is a ready node's side of the calls that a guest passes. Package guest has the rules.
+
+// syncWithin is how long a node may need to be in sync as of a moment, if it stays ready.
+const syncWithin = coverage.Lifetime + time.Second
+
+var errBehind = errors.New("it has yet to get claims that agents have written or been shown")
+
+// A visit is what a passed call has in place of a token.
+type visit struct {
+	publish.Guest
+	node  identity.Node
+	agent claim.EnrolmentID
+	via   string
+	// received is when it came. clock is what the guest's clock read no later than that.
+	received, clock time.Time
+}
+
+type visitKey struct{}
+
+// ServeGuest answers the calls that a peer passes on a connection, until either ends.
+func (s *server) ServeGuest(ctx context.Context, conn net.Conn, from identity.Node) {
+	share := s.limits.guests.ShareOf(from.Name)
+	if share.Grow(1) != nil {
+		_ = conn.Close()
+		return
+	}
+	defer share.Release()
+	guest.Serve(ctx, conn, func(ctx context.Context, r *guest.Request, sign publish.Sign) guest.Reply {
+		v := &visit{Guest: publish.Guest{Sign: sign}, node: from, via: s.Node, received: time.Now(), clock: r.Clock}
+		reply := guest.Reply{WrongClock: r.Clock.Sub(s.Mesh.Now()).Abs() > clocks.Tolerance}
+		if err := s.host(ctx, r, v, &reply); err != nil {
+			return guest.Reply{Declined: withoutReady(err.Error()), WrongClock: reply.WrongClock}
+		}
+		return reply
+	})
+}
+
+// mayHost says why this node cannot answer for a guest.
+func (s *server) mayHost(from identity.Node) error {
+	peers, view := s.Mesh.Status(), s.Registry.Heard()
+	switch {
+	case !answers(&peers) || peers.Doubted:
+		return errors.New("it is catching up too")
+	case peers.Ephemeral || view.Left(s.Node) || s.Leaving():
+		return errors.New("it may not stay")
+	case !view.Admits(from.Enrolment) || view.Left(from.Name):
+		return errors.New("the caller has left the lab")
+	case time.Until(s.Mesh.Now()).Abs() > clocks.Tolerance: // it would correct default times that were never read from it
+		return errors.New("its clock is wrong")
+	}
+	return s.Store.Writable()
+}
+
+func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *guest.Reply) (err error) {
+	if err := s.mayHost(v.node); err != nil {
+		return err
+	}
+	switch {
+	case r.Process == 0:
+		reply.Process, reply.Summary = s.process, s.Registry.View().Summary()
+	case r.Process != s.process:
+		err = errors.New("it has restarted")
+	case len(r.Records) > 0:
+		_, err = s.Registry.Add(r.Records...)
+	case len(r.Writes) > 0:
+		err = s.Hold(ctx, r.Writes)
+	case len(r.Shown) > 0:
+		reply.Denied, err = s.confirm(ctx, r.Shown, v.received)
+	case r.Call != nil && r.Call.Method != http.MethodGet && reply.WrongClock:
+		err = errors.New("the caller's clock is wrong")
+	case r.Call != nil:
+		reply.Answer, err = s.standIn(ctx, r.Call, v)
+	}
+	return err
+}
+
+// standIn answers a call through the same routes as any other.
+func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answer guest.Answer, err error) {
+	if call.ShownAgo != 0 {
+		if err := s.AwaitSync(ctx, v.received.Add(-time.Duration(call.ShownAgo)*time.Microsecond)); err != nil {
+			return answer, err
+		}
+	}
+	v.agent, v.Age = call.Agent, time.Duration(call.GuestFor)*time.Microsecond
+	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, call.URI, bytes.NewReader(call.Body))
+	if err != nil {
+		return answer, err
+	}
+	w := &recorder{header: http.Header{}}
+	if _, pattern := s.mux.Handler(request); slices.Contains(passed, pattern) {
+		err = s.record(w, request)
+	} else {
+		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and its peers do not answer this call for it"))
+	}
+	if err == nil && w.status >= http.StatusInternalServerError {
+		err = s.mayHost(v.node) // another may do better
+	}
+	return guest.Answer{
+		Status: w.status, Connected: w.header.Get(client.ConnectedHeader), SyncedAt: w.header.Get(client.SyncedAtHeader),
+		RetryAfter: w.header.Get("Retry-After"), Body: w.body.Bytes(),
+	}, err
+}
+
+// record does for a handler what the HTTP server would, which survives its panic.
+func (s *server) record(w *recorder, r *http.Request) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("its reply was cut short: %v", cause)
+		}
+	}()
+	s.ServeHTTP(w, r)
+	return nil
+}
+
+// A recorder keeps a reply, up to guest.MaxReply.
+type recorder struct {
+	header http.Header
+	status int
+	body   bytes.Buffer
+}
+
+func (w *recorder) Header() http.Header    { return w.header }
+func (w *recorder) WriteHeader(status int) { w.status = status }
+func (w *recorder) Flush()                 {}
+
+func (w *recorder) Write(p []byte) (int, error) {
+	if w.body.Len()+len(p) > guest.MaxReply {
+		return 0, errors.New("the reply is too large to pass")
+	}
+	return w.body.Write(p)
+}
+
+// await returns errBehind unless something comes to hold within syncWithin.
+func await(ctx context.Context, holds func() (bool, error)) error {
+	const firstPoll, longestPoll = 2 * time.Millisecond, 50 * time.Millisecond
+	for until, poll := time.Now().Add(syncWithin), firstPoll; ; poll = min(2*poll, longestPoll) {
+		if done, err := holds(); done || err != nil {
+			return err
+		} else if time.Now().After(until) {
+			return errBehind
+		}
+		if err := pause.For(ctx, poll); err != nil {
+			return err
+		}
+	}
+}
+
+// AwaitSync is that of a guest.Store.
+func (s *server) AwaitSync(ctx context.Context, moment time.Time) error {
+	return await(ctx, func() (bool, error) {
+		peers := s.Mesh.Status()
+		if !peers.Ready {
+			return false, errBehind
+		}
+		return !peers.SyncedAt.Before(moment), nil
+	})
+}
+
+// Hold is that of a guest.Store. It brings back no claim that may have expired.
+func (s *server) Hold(ctx context.Context, writes []guest.Write) error {
+	blocks := make([]claim.Block, len(writes))
+	for i, w := range writes {
+		blocks[i] = claim.Block{Payload: w.Payload, Signature: w.Signature}
+	}
+	results, err := s.Store.Ingest(blocks, store.IngestOptions{Copy: true, Horizon: s.reach, Admit: func(clock uint64) bool { return clock >= s.reach() }})
+	if err != nil {
+		return err
+	}
+	var awaited []claim.ID
+	for i, r := range results {
+		expired := errors.Is(r.Err, store.ErrNotAdmitted) || errors.Is(r.Err, store.ErrParentExpired)
+		if r.Status == store.Refused && !expired {
+			return r.Err
+		} else if !expired && !writes[i].MayWait {
+			awaited = append(awaited, r.ID)
+		}
+	}
+	return await(ctx, func() (bool, error) {
+		held, err := s.Store.Held(awaited)
+		return !slices.Contains(held, store.Pending), err
+	})
+}
+
+// confirm returns the id of a count that this node does not reach, though it is in sync as of when it was asked.
+func (s *server) confirm(ctx context.Context, counts []guest.Count, asked time.Time) (denied string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, syncWithin)
+	defer cancel()
+	err = await(ctx, func() (bool, error) {
+		inSync := !s.Mesh.Status().SyncedAt.Before(asked)
+		for ; len(counts) > 0; counts = counts[1:] {
+			if reached, err := s.reaches(&counts[0]); err != nil && !errors.Is(err, query.ErrNotFound) {
+				return false, err
+			} else if !reached {
+				return inSync, nil
+			} else if ctx.Err() != nil {
+				return false, ctx.Err()
+			}
+		}
+		return true, nil
+	})
+	if len(counts) > 0 {
+		denied = counts[0].ID
+	}
+	return denied, err
+}
+
+func (s *server) reaches(shown *guest.Count) (bool, error) {
+	var own client.Finding
+	if id, err := parseID("id", shown.ID); err == nil {
+		held, err := s.Queries.Claim(id)
+		c := claimOf(&held)
+		return err == nil && c.Count != nil && float64(*c.Count) >= shown.Count, err
+	} else if id, err := parseFindingID("id", shown.ID); err == nil {
+		f, _, _, err := s.Queries.ReadFinding(id, false, false)
+		if err != nil {
+			return false, err
+		}
+		own = findingOf(f)
+	}
+	same := func(shown *string, own string) bool { return shown == nil || *shown == own }
+	return same(shown.Subject, own.Subject) && same(shown.Verdict, own.Verdict) &&
+		float64(own.Count) >= shown.Count && float64(own.OpenCount) >= shown.Open &&
+		float64(own.JoinedCount) >= shown.Joined && float64(own.JoinedOpenCount) >= shown.JoinedOpen, nil
+}

@@ -1,0 +1,343 @@
+// Package guest lets a node that is filling its disk or rebuilding its index, a guest, pass its agents' calls to a ready
+// peer, its stand-in. The stand-in answers each as it would its own agent's. The guest signs claims, and a second peer confirms counts.
+//
+// Invariant: whichever store answers a call, a peer's or the guest's own, holds every claim that the guest has signed in the last minute.
+// Invariant: one that takes over reads from another is first in sync as of that one's last answer.
+// A call for which either cannot be had is refused.
+package guest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/publish"
+)
+
+// attempts bounds the peers that one call is tried on, and the answers that a second may deny.
+const attempts = 3
+
+// Reasons why a call was not passed.
+var (
+	errNoStandIn = errors.New("no peer can answer for it")
+	// ErrSigned is in the error of a publish whose claims may be stored.
+	ErrSigned   = errors.New("the claims may or may not be stored")
+	errNoSecond = errors.New("no second peer can confirm the counts")
+	errDenied   = errors.New("a second peer has a lower count")
+	errReplaced = errors.New("another peer has taken over")
+)
+
+// Config is what a Guest is made from.
+type Config struct {
+	Node     string
+	Registry *identity.Registry
+	// Dial opens a connection that the peer gives to Serve.
+	Dial func(context.Context, identity.Node) (net.Conn, error)
+	Log  *slog.Logger
+}
+
+// Store is the guest's own, once it is open.
+type Store interface {
+	// Hold takes writes, and returns once all are accepted that may not wait.
+	Hold(context.Context, []Write) error
+	// AwaitSync returns once the node is in sync as of a moment.
+	AwaitSync(context.Context, time.Time) error
+}
+
+// A stage is how far a node has come from its start.
+//
+//	home -> passing -> returning -> home
+type stage int32
+
+const (
+	// home answers its own calls, with no help from this package.
+	home stage = iota
+	passing
+	// returning is ready, but may yet lack what its agents have written or been shown.
+	returning
+)
+
+// Guest is one node's side of passed calls. It is safe for concurrent use, and does nothing until a call comes.
+type Guest struct {
+	Config
+	at      atomic.Int32 // a stage, which changes under mu
+	started time.Time
+	passed  atomic.Bool
+
+	mu sync.Mutex
+	choice
+	memory
+	// own and ownAccepted are the guest's store, as given writes that may wait and as given those that may not.
+	own, ownAccepted holder
+	// shownAt is when a read was last answered, and shownBy the process of the peer that gave it.
+	shownAt time.Time
+	shownBy uint64
+}
+
+// New returns a node that is no guest yet.
+func New(c Config) *Guest {
+	return &Guest{Config: c, started: time.Now(), choice: choice{heard: make(chan struct{})}, own: newHolder(true), ownAccepted: newHolder(true)}
+}
+
+func (g *Guest) stage() stage { return stage(g.at.Load()) }
+
+// Away reports whether calls must come through this package: the node is Passing, or has yet to Return.
+func (g *Guest) Away() bool { return g.stage() != home }
+
+// Passing reports whether the node has begun to pass calls, and not ended.
+func (g *Guest) Passing() bool { return g.stage() == passing }
+
+// HasPassed reports whether any call has been passed. Until then the node's own store needs no preparing.
+func (g *Guest) HasPassed() bool { return g.passed.Load() }
+
+// Begin makes the node a guest.
+func (g *Guest) Begin() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.at.Store(int32(passing))
+}
+
+// End stops the passing of calls, once the node is ready or is stopping.
+func (g *Guest) End() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.at.CompareAndSwap(int32(passing), int32(returning))
+	for _, p := range g.peers {
+		p.hangUp()
+	}
+	g.peers = nil
+	if g.forgetOld(); !g.HasPassed() || len(g.writes) == 0 && time.Since(g.shownAt) > remembered {
+		g.comeHome()
+	}
+}
+
+// comeHome needs mu.
+func (g *Guest) comeHome() {
+	if g.at.CompareAndSwap(int32(returning), int32(home)) {
+		g.memory = memory{first: g.first + uint64(len(g.writes))}
+	}
+}
+
+// Return follows End. It waits until the node's own store may answer a publish or a read.
+func (g *Guest) Return(ctx context.Context, own Store, read bool) error {
+	g.mu.Lock()
+	shownAt := g.shownAt
+	g.mu.Unlock()
+	if err := g.offer(ctx, &g.ownAccepted, func(writes []Write) error { return own.Hold(ctx, writes) }); err != nil || !read {
+		return err
+	}
+	if err := own.AwaitSync(ctx, shownAt); err != nil {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.comeHome()
+	return nil
+}
+
+// StayHome is for a publish that cannot be passed. The node's own store must first have the writes, since a claim may have to follow them.
+func (g *Guest) StayHome(ctx context.Context, own Store) error {
+	return g.offer(ctx, &g.own, func(writes []Write) error {
+		for i := range writes {
+			writes[i].MayWait = true
+		}
+		return own.Hold(ctx, writes)
+	})
+}
+
+// CanPass reports whether there is a stand-in for a publish or a read.
+func (g *Guest) CanPass(ctx context.Context, read bool) bool {
+	p := g.standIn(ctx)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return p != nil && (read || !p.wrongClock.Load()) && time.Since(g.overflowedAt) > remembered
+}
+
+// Read returns a stand-in's answer, once a second peer has confirmed its counts. id is the one in the call's path, if any.
+func (g *Guest) Read(ctx context.Context, call Call, id string) (Answer, error) {
+	denials := 0
+	return g.pass(ctx, func(p *peer) (answer Answer, next retry, err error) {
+		g.mu.Lock()
+		if call.ShownAgo = 0; g.shownBy != p.process && g.shownBy != 0 {
+			call.ShownAgo = max(1, time.Since(g.shownAt).Microseconds())
+		}
+		g.mu.Unlock()
+		answer, counts, err := g.call(ctx, p, call, id, nil)
+		if err != nil {
+			return answer, onAnother, err
+		}
+		if err = g.confirm(ctx, p, counts); errors.Is(err, errDenied) { // as when a retraction has come between the two
+			if denials++; denials < attempts {
+				return answer, again, err
+			}
+			g.Log.Warn("two peers keep differing on a count", "peer", p.node.Name, "cause", err)
+			return answer, onAnother, err
+		} else if err != nil {
+			return answer, never, err
+		}
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if !g.isStandIn(p) {
+			return answer, again, errReplaced
+		}
+		if answer.Status < http.StatusBadRequest {
+			g.shownAt, g.shownBy = time.Now(), p.process
+		}
+		return answer, never, nil
+	})
+}
+
+// Publish returns a stand-in's answer to a call whose claims sign checks and signs.
+func (g *Guest) Publish(ctx context.Context, call Call, sign publish.Sign) (Answer, error) {
+	return g.pass(ctx, func(p *peer) (Answer, retry, error) {
+		var signed []*write
+		answer, counts, err := g.call(ctx, p, call, "", func(claims []publish.Unsigned) (signatures []sig.Signature, err error) {
+			if signatures, err = sign(claims); err == nil {
+				signed, err = g.noteSigned(p, claims, signatures)
+			}
+			return signatures, err
+		})
+		if err == nil && len(counts) > 0 {
+			err = errors.New("it gives a count with a publish")
+		}
+		switch refused := answer.Status/100 == 4; {
+		case errors.Is(err, ErrBusy):
+			return answer, never, err
+		case err != nil && signed == nil:
+			return answer, onAnother, err
+		case err != nil: // a request with no time of its own would make a second claim on another
+			if ctx.Err() == nil {
+				g.drop(p, err)
+			}
+			err = fmt.Errorf("%w, so %w", err, ErrSigned)
+		case refused:
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			for _, w := range signed {
+				w.void = true
+			}
+		}
+		return answer, never, err
+	})
+}
+
+// noteSigned remembers claims before their signatures leave. So whoever takes over has even those whose reply never came.
+func (g *Guest) noteSigned(p *peer, claims []publish.Unsigned, signatures []sig.Signature) ([]*write, error) {
+	writes := make([]Write, len(claims))
+	for i, c := range claims {
+		writes[i] = Write{Payload: c.Payload, Signature: signatures[i]}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.isStandIn(p) {
+		return nil, errReplaced
+	}
+	if signed := g.remember(writes, &p.holder); signed != nil {
+		return signed, nil
+	}
+	return nil, ErrBusy
+}
+
+// retry says what follows a failed attempt.
+type retry int
+
+const (
+	never retry = iota
+	again
+	onAnother
+)
+
+// pass makes attempts at a call, each on the present stand-in.
+func (g *Guest) pass(ctx context.Context, attempt func(*peer) (Answer, retry, error)) (Answer, error) {
+	failure := errNoStandIn
+	for range attempts {
+		p := g.standIn(ctx)
+		if p == nil {
+			break
+		}
+		answer, next, err := Answer{}, onAnother, g.brief(ctx, p)
+		if err == nil {
+			answer, next, err = attempt(p)
+		}
+		if err == nil {
+			return answer, nil
+		}
+		if failure = fmt.Errorf("its call to %s failed: %w", p.node.Name, err); next == never || ctx.Err() != nil {
+			break
+		} else if next == onAnother {
+			g.drop(p, err)
+		}
+	}
+	return Answer{}, failure
+}
+
+// brief gives a peer the records and the writes that it may lack. A record may enrol the caller, or withhold a text.
+func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
+	if told, view := p.told.Load(), g.Registry.Heard(); told != view {
+		var records [][]byte
+		if told != nil {
+			records = view.Since(told)
+		} else if records, err = view.Differing(p.summary); err != nil {
+			return err
+		}
+		if len(records) > 0 {
+			if _, err := g.ask(ctx, p, Request{Records: records}, nil); err != nil {
+				return err
+			}
+		}
+		p.told.Store(view)
+	}
+	return g.offer(ctx, &p.holder, func(writes []Write) error {
+		_, err := g.ask(ctx, p, Request{Writes: writes}, nil)
+		return err
+	})
+}
+
+// call returns a peer's answer, and the counts in it.
+func (g *Guest) call(ctx context.Context, p *peer, call Call, id string, sign publish.Sign) (Answer, []Count, error) {
+	g.passed.Store(true)
+	call.GuestFor = time.Since(g.started).Microseconds()
+	reply, err := g.ask(ctx, p, Request{Call: &call}, sign)
+	if err != nil {
+		return Answer{}, nil, err
+	}
+	answer := reply.Answer
+	if class := answer.Status / 100; class != 2 && class != 4 && class != 5 {
+		return Answer{}, nil, fmt.Errorf("it answers with the status %d", answer.Status)
+	}
+	answer.Via = p.node.Name
+	counts, err := countsIn(answer.Body, id)
+	return answer, counts, err
+}
+
+// confirm has a second peer check a stand-in's counts.
+func (g *Guest) confirm(ctx context.Context, standIn *peer, counts []Count) error {
+	if len(counts) == 0 {
+		return nil
+	}
+	for range attempts {
+		p := g.second(ctx, standIn)
+		if p == nil {
+			break
+		}
+		switch reply, err := g.ask(ctx, p, Request{Shown: counts}, nil); {
+		case err != nil && ctx.Err() != nil:
+			return err
+		case err != nil:
+			g.drop(p, err)
+		case reply.Denied != "":
+			return fmt.Errorf("%w: %s, for %.100s", errDenied, p.node.Name, reply.Denied)
+		default:
+			return nil
+		}
+	}
+	return errNoSecond
+}

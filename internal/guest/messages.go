@@ -1,0 +1,70 @@
+package guest
+
+import (
+	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/claim/sig"
+	"tallowreach.example/echomem/internal/publish"
+)
+
+// A Request is what a guest asks of a peer. It has at most one of Call, Writes and Shown. One with no Process is a greeting.
+type Request struct {
+	// Process is that of the peer's greeting. Any other declines, since it may lack what that one was given.
+	Process uint64 `json:"process,omitzero"`
+	// Clock is the guest's, as it sends this.
+	Clock time.Time `json:"clock"`
+	// Records are to be added first.
+	Records [][]byte `json:"records,omitempty"`
+	Call    *Call    `json:"call,omitempty"`
+	// Writes are claims that the peer is to hold.
+	Writes []Write `json:"writes,omitempty"`
+	// Shown are counts that the peer is to confirm.
+	Shown []Count `json:"shown,omitempty"`
+}
+
+// A Call is an agent's HTTP request, without its token.
+type Call struct {
+	Agent  claim.EnrolmentID `json:"agent"`
+	Method string            `json:"method"`
+	URI    string            `json:"uri"`
+	Body   []byte            `json:"body,omitempty"`
+	// GuestFor is how long ago the guest started, in microseconds.
+	GuestFor int64 `json:"guest_for"`
+	// ShownAgo, unless it is 0, is how many microseconds ago another peer last answered a read. This one must be in sync as of then.
+	ShownAgo int64 `json:"shown_ago,omitzero"`
+}
+
+// A Write is a claim that the guest has lately signed.
+type Write struct {
+	Payload   []byte        `json:"payload"`
+	Signature sig.Signature `json:"signature"`
+	// MayWait is set if it need not be accepted, and so may lie in the pool.
+	MayWait bool `json:"may_wait,omitzero"`
+}
+
+// A Reply answers a Request, unless it has Unsigned. The guest then sends their signatures, and gets another.
+type Reply struct {
+	// Declined says why the peer cannot serve this guest now.
+	Declined string `json:"declined,omitempty"`
+	// Process and Summary, which is that of the peer's records, answer a greeting.
+	Process uint64 `json:"process,omitzero"`
+	Summary []byte `json:"summary,omitempty"`
+	// WrongClock says that the lab outvotes the guest's clock. A publish is then declined.
+	WrongClock bool `json:"wrong_clock,omitzero"`
+	// Denied has the id of a Count that is too high.
+	Denied   string             `json:"denied,omitempty"`
+	Unsigned []publish.Unsigned `json:"unsigned,omitempty"`
+	Answer   Answer             `json:"answer,omitzero"`
+}
+
+// An Answer is the HTTP reply to a Call. Connected, SyncedAt and RetryAfter are its headers.
+type Answer struct {
+	Status     int    `json:"status"`
+	Connected  string `json:"connected"`
+	SyncedAt   string `json:"synced_at"`
+	RetryAfter string `json:"retry_after,omitempty"`
+	Body       []byte `json:"body"`
+	// Via names the stand-in. The guest fills it in.
+	Via string `json:"-"`
+}

@@ -1,0 +1,135 @@
+package guest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/publish"
+)
+
+// A guest has at most mostLinks calls under way with one peer, and keeps mostIdle links for later ones.
+const mostLinks, mostIdle = 256, 32
+
+// A peer is one process of a node that was ready when it was greeted.
+type peer struct {
+	holder
+	node    identity.Node
+	process uint64
+	links   *semaphore.Weighted
+	// wrongClock is that of its last Reply.
+	wrongClock atomic.Bool
+	// summary is that of its records as it was greeted. told is the guest's view that it has been given since, if any.
+	summary []byte
+	told    atomic.Pointer[identity.View]
+
+	mu      sync.Mutex
+	idle    []*link
+	dropped bool
+}
+
+// greet returns a node as a peer, if it will serve.
+func (g *Guest) greet(ctx context.Context, node identity.Node) (*peer, error) {
+	p := &peer{holder: newHolder(false), node: node, links: semaphore.NewWeighted(mostLinks)}
+	reply, err := g.ask(ctx, p, Request{}, nil)
+	if err != nil {
+		p.hangUp()
+		return nil, err
+	}
+	p.process, p.summary = reply.Process, reply.Summary
+	return p, nil
+}
+
+// ask makes one request. If the peer wants claims signed, it may ask sign once.
+func (g *Guest) ask(ctx context.Context, p *peer, r Request, sign publish.Sign) (reply Reply, err error) {
+	if err := p.links.Acquire(ctx, 1); err != nil {
+		return reply, err
+	}
+	defer p.links.Release(1)
+	l := p.takeIdle()
+	if l == nil {
+		l = new(link)
+		if l.conn, err = g.Dial(ctx, p.node); err != nil {
+			return reply, err
+		}
+	}
+	stop := context.AfterFunc(ctx, l.close)
+	r.Process, r.Clock = p.process, time.Now()
+	reply, err = l.exchange(r)
+	if err == nil && len(reply.Unsigned) > 0 {
+		reply, err = l.answerWithSignatures(reply.Unsigned, sign)
+	}
+	if !stop() || err != nil || !p.keepIdle(l) {
+		l.close()
+	}
+	if err != nil {
+		return reply, err
+	}
+	if p.wrongClock.Store(reply.WrongClock); reply.Declined != "" {
+		return reply, fmt.Errorf("it declines: %.200s", reply.Declined)
+	}
+	return reply, nil
+}
+
+func (l *link) exchange(message any) (reply Reply, err error) {
+	if err = l.send(message); err == nil {
+		err = l.receive(&reply, maxSilence)
+	}
+	return reply, err
+}
+
+func (l *link) answerWithSignatures(claims []publish.Unsigned, sign publish.Sign) (Reply, error) {
+	if sign == nil {
+		return Reply{}, errors.New("it asks for signatures outside a publish")
+	}
+	signatures, err := sign(claims)
+	if err != nil {
+		return Reply{}, err
+	}
+	reply, err := l.exchange(signatures)
+	if len(reply.Unsigned) > 0 {
+		err = errors.New("it asks for signatures twice")
+	}
+	return reply, err
+}
+
+func (p *peer) takeIdle() *link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.idle) > 0 {
+		l := p.idle[len(p.idle)-1]
+		p.idle = p.idle[:len(p.idle)-1]
+		if time.Since(l.usedAt) < idleTime/2 {
+			return l
+		}
+		l.close()
+	}
+	return nil
+}
+
+func (p *peer) keepIdle(l *link) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.dropped || len(p.idle) >= mostIdle {
+		return false
+	}
+	l.usedAt, p.idle = time.Now(), append(p.idle, l)
+	return true
+}
+
+// hangUp closes the idle links, and the others as their calls end.
+func (p *peer) hangUp() {
+	p.mu.Lock()
+	idle := p.idle
+	p.idle, p.dropped = nil, true
+	p.mu.Unlock()
+	for _, l := range idle {
+		go l.close() // TLS waits for a frozen peer to take its last word
+	}
+}

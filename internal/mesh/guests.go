@@ -1,0 +1,29 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"tallowreach.example/echomem/internal/identity"
+)
+
+// guestName, as the server's name in a handshake, says that a connection is for package guest, and is no link of the protocol.
+const guestName = "guest"
+
+// GuestDialer returns what opens such connections, for a node that listens on an address. It needs no store, and works until ctx ends.
+func GuestDialer(ctx context.Context, registry *identity.Registry, self *identity.NodeKey, listen string) (func(context.Context, identity.Node) (net.Conn, error), error) {
+	identities, err := identity.NewTLS(registry, self)
+	host, _, _ := net.SplitHostPort(listen) // the listener reports a bad one
+	dialer := newDialer(ctx, net.ParseIP(host))
+	return func(ctx context.Context, peer identity.Node) (net.Conn, error) {
+		tcp, err := dialer.dial(ctx, peer.Address)
+		if err != nil {
+			return nil, err
+		}
+		config := identities.Client(peer.Name)
+		config.ServerName = guestName
+		secure := tls.Client(tcp, config)
+		return secure, handshake(ctx, secure)
+	}, err
+}
