@@ -37,8 +37,8 @@ func newDiffCommand() *cobra.Command {
 		}
 		progress := terminal.NewProgress(s.notes, "ids compared")
 		options.OnProgress = func(ids int64) { progress.Set(ids, 0) }
-		other := client.New(args[0], token, client.Stale(), client.RetryFor(patience))
-		d, err := diff.Compare(s.ctx, s.node.With(client.Stale()), other, options)
+		other := client.New(args[0], token, client.Stale(), client.OwnAnswer(), client.RetryFor(patience))
+		d, err := diff.Compare(s.ctx, s.node.With(client.Stale(), client.OwnAnswer()), other, options)
 		progress.Clear()
 		if err == nil {
 			err = s.answer(d, d.A.View, func() { s.printDifference(d) })

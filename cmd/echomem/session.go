@@ -105,6 +105,9 @@ func (s *session) view() client.View {
 }
 
 func (s *session) warnIfPartial(view client.View) {
+	if view.Via != "" {
+		s.note("note: this node is catching up, so %s answered for it", view.Via)
+	}
 	if view.Partial() {
 		s.note("warning: %s", view.Caveat())
 	}

@@ -32,7 +32,7 @@ func Unavailable(reason string, roster int, rebuild progress.Report) http.Handle
 		c.cover(mesh.Status{Roster: roster})
 		refusal := refuse(client.ProblemUnavailable, "%s", withoutReady(reason))
 		if refusal.CatchUp = catchUpOf(client.Rebuild, rebuild); refusal.CatchUp != nil {
-			refusal.Detail = "the node is rebuilding its index: " + rebuild.String()
+			refusal.Detail = rebuildReason(rebuild)
 		}
 		c.refuse(refusal)
 	})

@@ -21,7 +21,7 @@ func (s *server) routePublic() {
 	}
 
 	public("get-health", "/healthz", "Say whether the node is up", jsonOf[client.Health](s), func(c *call) error {
-		s.tellTime(c)
+		c.tellTime(s.Mesh.Now())
 		if err := s.Store.Err(); err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (s *server) routePublic() {
 }
 
 // tellTime gives the time by which the node dates claims.
-func (s *server) tellTime(c *call) {
-	c.writer.Header().Set(client.TimeHeader, s.Mesh.Now().UTC().Format(time.RFC3339Nano))
+func (c *call) tellTime(now time.Time) {
+	c.writer.Header().Set(client.TimeHeader, now.UTC().Format(time.RFC3339Nano))
 	c.writer.Header().Set("Cache-Control", "no-store")
 }

@@ -98,6 +98,19 @@ func (g *Guest) Passing() bool { return g.stage() == passing }
 // HasPassed reports whether any call has been passed. Until then the node's own store needs no preparing.
 func (g *Guest) HasPassed() bool { return g.passed.Load() }
 
+// Age returns how long ago the node started.
+func (g *Guest) Age() time.Duration { return time.Since(g.started) }
+
+// StandIn names the peer that calls go to now, if any.
+func (g *Guest) StandIn() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.peers) == 0 {
+		return ""
+	}
+	return g.peers[0].node.Name
+}
+
 // Begin makes the node a guest.
 func (g *Guest) Begin() {
 	g.mu.Lock()
@@ -304,7 +317,7 @@ func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
 // call returns a peer's answer, and the counts in it.
 func (g *Guest) call(ctx context.Context, p *peer, call Call, id string, sign publish.Sign) (Answer, []Count, error) {
 	g.passed.Store(true)
-	call.GuestFor = time.Since(g.started).Microseconds()
+	call.GuestFor = g.Age().Microseconds()
 	reply, err := g.ask(ctx, p, Request{Call: &call}, sign)
 	if err != nil {
 		return Answer{}, nil, err

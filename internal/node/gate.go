@@ -73,6 +73,9 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		state.api.ServeHTTP(w, r)
 		return
 	}
+	if g.passer.Describe(w, r, state.rebuild) {
+		return
+	}
 	api.Unavailable(state.reason, len(g.registry.View().Permanent()), state.rebuild).ServeHTTP(w, r)
 }
 

@@ -12,6 +12,7 @@ interface View {
 }
 
 interface Status extends View {
+  stand_in?: string;
   node: string;
   agent: string;
   read_only?: boolean;

@@ -244,7 +244,7 @@ class Client:
         """Say why a finding or a claim has its count. Only a claim's id has a dash."""
         kind = "claims" if "-" in any_id else "findings"
         reply = self._read(f"/v1/{kind}/{quote(any_id, safe='')}/explain")
-        view = {name: reply.get(name) for name in ("connected", "roster", "synced_at")}
+        view = {name: reply.get(name) for name in ("connected", "roster", "synced_at", "via")}
         for value in reply.values():
             for part in value if isinstance(value, list) else [value]:
                 if isinstance(part, dict):

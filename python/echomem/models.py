@@ -113,6 +113,8 @@ class View:
     connected: int = 0
     roster: int = 0
     synced_at: datetime | None = field(default=None, compare=False)
+    via: str | None = field(default=None, compare=False)
+    """The peer that answered, if the node is catching up."""
 
     @property
     def partial(self) -> bool:

@@ -215,4 +215,5 @@ def _coverage(response: HTTPResponse) -> dict[str, object]:
         "connected": int(connected),
         "roster": int(roster),
         "synced_at": None if synced_at == "never" else synced_at,
+        "via": response.getheader("Echomem-Via"),
     }

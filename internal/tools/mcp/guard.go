@@ -74,13 +74,14 @@ func adviseOnMissingEvidence(next sdk.MethodHandler) sdk.MethodHandler {
 
 // copiedFrom names a claim to relay if other agents gave all of the evidence first, and is otherwise empty.
 func (s *server) copiedFrom(ctx context.Context, finding string, evidence []client.Evidence) (claimID string, err error) {
-	// A node that is only behind still takes publishes, so it is asked for what it holds. One that is filling may hold nothing.
+	// A node that is only behind still takes publishes, so it is asked for what it holds. One that is filling may hold nothing,
+	// so only an answer that it has passed to a peer will do.
 	node := s.node.With(client.Stale())
 	status, err := node.Status(ctx)
 	if err != nil {
 		return "", err
 	} else if !status.RefillingSince.IsZero() {
-		return "", errFilling
+		node = s.node.With(client.RetryFor(0))
 	}
 	traces := make(traces, len(evidence))
 	for i := range traces {
@@ -88,6 +89,9 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	}
 	if err = traces.follow(ctx, node, finding); err == nil {
 		err = unlessUnknown(traces.meetShown(ctx, node, finding))
+	}
+	if client.IsCatchingUp(err) {
+		return "", errFilling
 	}
 	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {
 		return "", err

@@ -33,8 +33,8 @@ function notices({ status, statusFailure, viewFailure, slow, readAt, covered = I
         "catching-up",
         "This node is catching up",
         status.reason && `: ${status.reason}`,
-        ". Its counts may be too high or too low. ",
-        !session.stale && html("button", { type: "button", id: "show-stale" }, "Show them anyway"),
+        status.stand_in ? `. Meanwhile ${status.stand_in} answers for it.` : ". Its counts may be too high or too low. ",
+        !session.stale && !status.stand_in && html("button", { type: "button", id: "show-stale" }, "Show them anyway"),
       ),
     status &&
       connected < status.roster &&
