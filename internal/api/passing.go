@@ -127,8 +127,15 @@ func (p *Passer) pass(c *call, match *routeMatch, own *Server) (bool, error) {
 		return p.publish(c, match.pattern == batchRoute, own != nil)
 	}
 	err := p.read(c, match.id)
-	overtaken := err != nil && !c.started && own != nil && own.Mesh.Status().Ready
-	return !overtaken, err
+	if err == nil || c.started || own == nil {
+		return true, err
+	}
+	return !own.Mesh.Status().Ready && !asksStale(c.request), err
+}
+
+func asksStale(r *http.Request) bool {
+	stale, _ := strconv.ParseBool(r.URL.Query().Get(staleParameter)) // own refuses any other word
+	return stale
 }
 
 // prepare waits until the node's own store may take a call that is not passed.
@@ -139,14 +146,13 @@ func (p *Passer) prepare(c *call, own *Server) (err error) {
 	ctx, cancel := context.WithTimeout(c, syncWithin)
 	defer cancel()
 	read := c.request.Method == http.MethodGet
-	stale, _ := strconv.ParseBool(c.request.URL.Query().Get(staleParameter))
 	switch c.peers = own.Mesh.Status(); {
 	case c.peers.Ready:
 		p.guest.End()
 		err = p.guest.Return(ctx, own, read)
 	case !read:
 		err = p.guest.StayHome(ctx, own)
-	case !stale: // refused here, or the node could be ready by the time that own looks
+	case !asksStale(c.request): // refused here, or the node could be ready by the time that own looks
 		return c.mayRead()
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
@@ -167,7 +173,7 @@ func notPassed(err error) error {
 }
 
 func callOf(c *call, body []byte) guest.Call {
-	return guest.Call{Agent: c.agent.Enrolment(), Method: c.request.Method, URI: c.request.URL.RequestURI(), Body: body}
+	return guest.Call{Agent: c.agent.Enrolment(), Method: c.request.Method, URI: []byte(c.request.URL.RequestURI()), Body: body}
 }
 
 func (p *Passer) read(c *call, id string) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -50,7 +49,7 @@ func (s *server) ServeGuest(ctx context.Context, conn net.Conn, from identity.No
 	}
 	defer share.Release()
 	guest.Serve(ctx, conn, func(ctx context.Context, r *guest.Request, sign publish.Sign) guest.Reply {
-		v := &visit{Guest: publish.Guest{Sign: sign}, node: from, via: s.Node, received: time.Now(), clock: r.Clock}
+		v := &visit{Guest: publish.Guest{Sign: sign, Age: time.Duration(r.GuestFor) * time.Microsecond}, node: from, via: s.Node, received: time.Now(), clock: r.Clock}
 		reply := guest.Reply{WrongClock: r.Clock.Sub(s.Mesh.Now()).Abs() > clocks.Tolerance}
 		if err := s.host(ctx, r, v, &reply); err != nil {
 			return guest.Reply{Declined: withoutReady(err.Error()), WrongClock: reply.WrongClock}
@@ -81,6 +80,7 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 	}
 	switch {
 	case r.Process == 0:
+		err = await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age)), nil })
 		reply.Process, reply.Summary = s.process, s.Registry.View().Summary()
 	case r.Process != s.process:
 		err = errors.New("it has restarted")
@@ -105,18 +105,17 @@ func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answe
 			return answer, err
 		}
 	}
-	v.agent, v.Age = call.Agent, time.Duration(call.GuestFor)*time.Microsecond
-	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, call.URI, bytes.NewReader(call.Body))
+	v.agent = call.Agent
+	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, string(call.URI), bytes.NewReader(call.Body))
 	if err != nil {
 		return answer, err
 	}
 	w := &recorder{header: http.Header{}}
-	if _, pattern := s.mux.Handler(request); slices.Contains(passed, pattern) {
-		err = s.record(w, request)
-	} else {
-		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and its peers do not answer this call for it"))
+	if _, pattern := s.mux.Handler(request); !slices.Contains(passed, pattern) || !s.record(w, request) {
+		w = &recorder{header: w.header}
+		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and cannot pass this call, or a reply of over %d MiB", guest.MaxReply>>20))
 	}
-	if err == nil && w.status >= http.StatusInternalServerError {
+	if w.status >= http.StatusInternalServerError {
 		err = s.mayHost(v.node) // another may do better
 	}
 	return guest.Answer{
@@ -125,15 +124,15 @@ func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answe
 	}, err
 }
 
-// record does for a handler what the HTTP server would, which survives its panic.
-func (s *server) record(w *recorder, r *http.Request) (err error) {
+// record reports whether a reply is whole. Like the HTTP server, it survives a handler's panic.
+func (s *server) record(w *recorder, r *http.Request) (whole bool) {
 	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("its reply was cut short: %v", cause)
+		if cause := recover(); cause != nil && cause != any(http.ErrAbortHandler) {
+			s.Log.Error("a passed call failed", "path", r.URL.Path, "cause", cause)
 		}
 	}()
 	s.ServeHTTP(w, r)
-	return nil
+	return true
 }
 
 // A recorder keeps a reply, up to guest.MaxReply.

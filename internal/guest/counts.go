@@ -2,6 +2,7 @@ package guest
 
 import (
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A Count is what an answer says of one claim or finding. A second peer confirms it if it has the same text, and no lower number.
@@ -20,7 +21,7 @@ type Count struct {
 // A count at the top with no id, as in /v1/claims/{id}/roots, is of the id in the request's path.
 func countsIn(body []byte, pathID string) (counts []Count, err error) {
 	var reply any
-	if err := json.Unmarshal(body, &reply); err != nil {
+	if err := json.Unmarshal(body, &reply, jsontext.AllowInvalidUTF8(true)); err != nil { // a refusal may quote such bytes
 		return nil, err
 	}
 	var visit func(value any, id string)

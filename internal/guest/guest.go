@@ -68,9 +68,9 @@ const (
 // Guest is one node's side of passed calls. It is safe for concurrent use, and does nothing until a call comes.
 type Guest struct {
 	Config
-	at      atomic.Int32 // a stage, which changes under mu
-	started time.Time
-	passed  atomic.Bool
+	at     atomic.Int32 // a stage, which changes under mu
+	began  atomic.Pointer[time.Time]
+	passed atomic.Bool
 
 	mu sync.Mutex
 	choice
@@ -84,7 +84,7 @@ type Guest struct {
 
 // New returns a node that is no guest yet.
 func New(c Config) *Guest {
-	return &Guest{Config: c, started: time.Now(), choice: choice{heard: make(chan struct{})}, own: newHolder(true), ownAccepted: newHolder(true)}
+	return &Guest{Config: c, choice: choice{heard: make(chan struct{})}, own: newHolder(true), ownAccepted: newHolder(true)}
 }
 
 func (g *Guest) stage() stage { return stage(g.at.Load()) }
@@ -98,8 +98,8 @@ func (g *Guest) Passing() bool { return g.stage() == passing }
 // HasPassed reports whether any call has been passed. Until then the node's own store needs no preparing.
 func (g *Guest) HasPassed() bool { return g.passed.Load() }
 
-// Age returns how long ago the node started.
-func (g *Guest) Age() time.Duration { return time.Since(g.started) }
+// Age returns how long ago the node became a guest, which it must have.
+func (g *Guest) Age() time.Duration { return time.Since(*g.began.Load()) }
 
 // StandIn names the peer that calls go to now, if any.
 func (g *Guest) StandIn() string {
@@ -115,7 +115,10 @@ func (g *Guest) StandIn() string {
 func (g *Guest) Begin() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.at.Store(int32(passing))
+	if g.stage() != passing {
+		g.began.Store(new(time.Now()))
+		g.at.Store(int32(passing))
+	}
 }
 
 // End stops the passing of calls, once the node is ready or is stopping.
@@ -317,7 +320,6 @@ func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
 // call returns a peer's answer, and the counts in it.
 func (g *Guest) call(ctx context.Context, p *peer, call Call, id string, sign publish.Sign) (Answer, []Count, error) {
 	g.passed.Store(true)
-	call.GuestFor = g.Age().Microseconds()
 	reply, err := g.ask(ctx, p, Request{Call: &call}, sign)
 	if err != nil {
 		return Answer{}, nil, err

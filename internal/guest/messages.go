@@ -14,6 +14,8 @@ type Request struct {
 	Process uint64 `json:"process,omitzero"`
 	// Clock is the guest's, as it sends this.
 	Clock time.Time `json:"clock"`
+	// GuestFor is how long it has been a guest, in microseconds.
+	GuestFor int64 `json:"guest_for"`
 	// Records are to be added first.
 	Records [][]byte `json:"records,omitempty"`
 	Call    *Call    `json:"call,omitempty"`
@@ -27,10 +29,8 @@ type Request struct {
 type Call struct {
 	Agent  claim.EnrolmentID `json:"agent"`
 	Method string            `json:"method"`
-	URI    string            `json:"uri"`
+	URI    []byte            `json:"uri"` // which need not be UTF-8
 	Body   []byte            `json:"body,omitempty"`
-	// GuestFor is how long ago the guest started, in microseconds.
-	GuestFor int64 `json:"guest_for"`
 	// ShownAgo, unless it is 0, is how many microseconds ago another peer last answered a read. This one must be in sync as of then.
 	ShownAgo int64 `json:"shown_ago,omitzero"`
 }

@@ -48,6 +48,9 @@ func (g *Guest) greet(ctx context.Context, node identity.Node) (*peer, error) {
 
 // ask makes one request. If the peer wants claims signed, it may ask sign once.
 func (g *Guest) ask(ctx context.Context, p *peer, r Request, sign publish.Sign) (reply Reply, err error) {
+	if !g.Registry.Heard().Admits(p.node.Enrolment) { // its links may be from before that
+		return reply, identity.ErrNotAdmitted
+	}
 	if err := p.links.Acquire(ctx, 1); err != nil {
 		return reply, err
 	}
@@ -60,7 +63,7 @@ func (g *Guest) ask(ctx context.Context, p *peer, r Request, sign publish.Sign) 
 		}
 	}
 	stop := context.AfterFunc(ctx, l.close)
-	r.Process, r.Clock = p.process, time.Now()
+	r.Process, r.Clock, r.GuestFor = p.process, time.Now(), g.Age().Microseconds()
 	reply, err = l.exchange(r)
 	if err == nil && len(reply.Unsigned) > 0 {
 		reply, err = l.answerWithSignatures(reply.Unsigned, sign)

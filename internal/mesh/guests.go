@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"tallowreach.example/echomem/internal/identity"
 )
@@ -26,4 +27,11 @@ func GuestDialer(ctx context.Context, registry *identity.Registry, self *identit
 		secure := tls.Client(tcp, config)
 		return secure, handshake(ctx, secure)
 	}, err
+}
+
+// MayStandIn reports whether this node has been in sync, since a guest started, with as much of the lab as that one must be before it answers.
+func (m *Mesh) MayStandIn(guest identity.Node, started time.Time) (may bool) {
+	age := time.Since(started) // first, so that a delay makes the start seem later
+	m.input(func(now time.Duration) { may = m.machine.WouldAdmit(now, max(1, now-age), guest) })
+	return may
 }

@@ -106,6 +106,9 @@ func workAsAGuest(t *testing.T, guest cluster.Node, seen client.Claim) string {
 	if _, err := client.New(guest.API, "no token", client.RetryFor(0)).Claim(ctx, seen.ID); err == nil {
 		t.Error("a stranger's read was answered")
 	}
+	if _, err := hasty.Findings(ctx, client.FindingQuery{Subject: "\xff"}); err != nil && client.StatusCode(err) != http.StatusUnprocessableEntity {
+		t.Errorf("a subject that is not UTF-8 got %v", err)
+	}
 	_, own := hasty.With(client.OwnAnswer()).Claim(ctx, seen.ID)
 	_, standing := hasty.Standing(ctx, seen.Finding, client.Question{Threshold: client.Threshold{MinCount: 2}})
 	_, resolve := hasty.Publish(ctx, client.Request{Kind: client.Resolve, Parents: []string{seen.ID}})

@@ -30,7 +30,7 @@ An ephemeral node acknowledges a claim only once a permanent node has flushed it
 | Long-empty slots | Dialled in every other pass | Ten nodes made 2,733 dials to 90 empty slots in 90 s, and 5,424 before. Every third pass could leave one untried for 60 s. |
 | An idle node whose watermarks are late | It probes no zone | On a starved lab, 200 nodes probed six each second, and raised 2,359 warnings in two minutes. |
 
-Reads are not forwarded while a node refills, since a peer would then supply a count.
+Reads are not forwarded while a node refills, since a peer would then supply a count. [Passed calls](passed-calls.md) later reversed this.
 
 ## On real processes
 
