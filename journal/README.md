@@ -23,6 +23,8 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ## Design
 
+- [Passed calls](design/passed-calls.md)
+
 ### Claims and records
 
 - [A proof that a vendor can check with no node](design/a-proof-for-a-vendor.md) (superseded)
