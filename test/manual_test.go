@@ -63,7 +63,7 @@ func TestTheNodeGivesEveryListedFieldAndMetric(t *testing.T) {
 
 	for _, field := range append(firstColumn(t, "reference/fields.md", "### Status"), firstColumn(t, "reference/fields.md", "### Common fields")...) {
 		if field != "far_horizon" && field != "read_only" && field != "reason" && field != "uplink" && field != "second_uplink" &&
-			field != "own_time" && field != "refilling_since" && field != "reached" { // absent where they do not apply
+			field != "own_time" && field != "refilling_since" && field != "reached" && field != "catch_up" && field != "stand_in" && field != "via" { // absent where they do not apply
 			wantFields(t, get[any](a, "/v1/status"), field)
 		}
 	}

@@ -80,8 +80,10 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	status, err := node.Status(ctx)
 	if err != nil {
 		return "", err
-	} else if !status.RefillingSince.IsZero() {
-		node = s.node.With(client.RetryFor(0))
+	}
+	filling, passed := !status.RefillingSince.IsZero(), false
+	if filling {
+		node = s.node.With(client.RetryFor(0), client.OnView(func(v client.View) { passed = passed || v.Via != "" }))
 	}
 	traces := make(traces, len(evidence))
 	for i := range traces {
@@ -90,7 +92,7 @@ func (s *server) copiedFrom(ctx context.Context, finding string, evidence []clie
 	if err = traces.follow(ctx, node, finding); err == nil {
 		err = unlessUnknown(traces.meetShown(ctx, node, finding))
 	}
-	if client.IsCatchingUp(err) {
+	if client.IsCatchingUp(err) || filling && !passed {
 		return "", errFilling
 	}
 	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {

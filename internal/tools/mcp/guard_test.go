@@ -112,3 +112,22 @@ func TestTheGuardPassesNothingOnANodeThatIsFilling(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGuardTakesAPeersAnswersOnANodeThatIsFilling(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/status" {
+			_, _ = fmt.Fprint(w, `{"agent":"bo","refilling_since":"2031-05-01T00:00:00Z"}`)
+			return
+		} else if r.URL.Query().Has("stale") {
+			t.Errorf("%s could be answered from the node's own store", r.URL)
+		}
+		w.Header().Set(client.ConnectedHeader, "2/3")
+		w.Header().Set(client.ViaHeader, "peer")
+		http.NotFound(w, r)
+	}))
+	defer node.Close()
+	s := server{node: client.New(node.URL, "token")}
+	if err := s.guard(t.Context(), client.Request{Subject: "png", Verdict: "bad", Evidence: []client.Evidence{{URI: "s3://runs/17"}}}); err != nil {
+		t.Error(err)
+	}
+}

@@ -33,7 +33,9 @@ function notices({ status, statusFailure, viewFailure, slow, readAt, covered = I
         "catching-up",
         "This node is catching up",
         status.reason && `: ${status.reason}`,
-        status.stand_in ? `. Meanwhile ${status.stand_in} answers for it.` : ". Its counts may be too high or too low. ",
+        status.stand_in
+          ? `. Meanwhile ${status.stand_in} answers for it.`
+          : ". Its counts may be too high or too low. ",
         !session.stale && !status.stand_in && html("button", { type: "button", id: "show-stale" }, "Show them anyway"),
       ),
     status &&
