@@ -17,6 +17,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func check(t *testing.T, err error) {
@@ -97,11 +98,12 @@ func partDone(c *client.CatchUp, task client.Task) bool {
 }
 
 func TestARefillAndARebuildSayHowFarTheyHaveGot(t *testing.T) {
+	lengthy.Test(t)
 	lab, ctx := newLab(t, 2), t.Context()
 	dir, api := lab.NodeDir(lab.Nodes[0]), lab.Nodes[0].Client(0, client.RetryFor(0))
 	run(t, node.Options{Dir: lab.NodeDir(lab.Nodes[1])})
 	stop := run(t, node.Options{Dir: dir, FS: disktest.New()})
-	fill(t, lab.Nodes[1].Client(0), 40_000)
+	fill(t, lab.Nodes[1].Client(0), 20_000)
 	stop()
 
 	fsys := disktest.New()

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/node"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 func awaitReady(t *testing.T, n cluster.Node) {
@@ -26,6 +27,7 @@ func awaitReady(t *testing.T, n cluster.Node) {
 }
 
 func TestAgentsWorkThroughARefillAndARebuild(t *testing.T) {
+	lengthy.Test(t)
 	lab, ctx := newLab(t, 3), t.Context()
 	guest, dir, fsys := lab.Nodes[0], lab.NodeDir(lab.Nodes[0]), disktest.New()
 	stop := run(t, node.Options{Dir: dir, FS: disktest.New()})
