@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
+	"strings"
 	"time"
 
 	"tallowreach.example/echomem/client"
@@ -25,7 +26,8 @@ const batchRoute = "POST /v1/claims/batch"
 var passed = []string{
 	"GET /v1/claims", "GET /v1/claims/{id}", "GET /v1/claims/{id}/block", "GET /v1/claims/{id}/explain", "GET /v1/claims/{id}/lineage",
 	"GET /v1/claims/{id}/roots", "GET /v1/compare", "GET /v1/findings", "GET /v1/findings/{id}", "GET /v1/findings/{id}/evidence",
-	"GET /v1/findings/{id}/explain", "GET /v1/group", "GET /v1/next", "POST " + PublishPath, batchRoute,
+	"GET /v1/findings/{id}/explain", "GET /v1/group", "GET /v1/next", "GET /v1/similar", "POST /v1/similar",
+	"POST " + PublishPath, batchRoute,
 }
 
 // passDeadline ends a passed call before its client takes this node for frozen.
@@ -120,17 +122,21 @@ func (p *Passer) serveReadiness(c *call, peers mesh.Status) bool {
 
 // pass reports whether it has dealt with a call. If not, the call is as it came.
 func (p *Passer) pass(c *call, match *routeMatch, own *Server) (bool, error) {
-	read := c.request.Method == http.MethodGet
+	read := !publishes(c.request.Method, c.request.URL.Path)
 	if c.request.ContentLength > guest.MaxBody || !p.guest.CanPass(c, read) {
 		return false, nil
 	} else if !read {
 		return p.publish(c, match.pattern == batchRoute, own != nil)
 	}
 	err := p.read(c, match.id)
-	if err == nil || c.started || own == nil {
+	if err == nil || c.started || c.failed != nil || own == nil {
 		return true, err
 	}
 	return !own.Mesh.Status().Ready && !asksStale(c.request), err
+}
+
+func publishes(method, uri string) bool {
+	return method == http.MethodPost && strings.HasPrefix(uri, PublishPath)
 }
 
 func asksStale(r *http.Request) bool {
@@ -145,7 +151,7 @@ func (p *Passer) prepare(c *call, own *Server) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(c, syncWithin)
 	defer cancel()
-	read := c.request.Method == http.MethodGet
+	read := !publishes(c.request.Method, c.request.URL.Path)
 	switch c.peers = own.Mesh.Status(); {
 	case c.peers.Ready:
 		p.guest.End()
@@ -182,9 +188,20 @@ func (p *Passer) read(c *call, id string) error {
 		return err
 	}
 	defer slot.Release()
+	var question []byte
+	if c.request.Method == http.MethodPost {
+		body, err := p.limits.openBody(c, maxQuestionBytes, 1)
+		if err != nil {
+			return err
+		}
+		defer body.release()
+		if question, err = c.readAndKeep(body); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	answer, err := p.guest.Read(ctx, callOf(c, nil), id)
+	answer, err := p.guest.Read(ctx, callOf(c, question), id)
 	if err != nil {
 		return notPassed(err)
 	}
@@ -207,7 +224,7 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 		return true, err
 	}
 	defer body.release()
-	request, err := io.ReadAll(body)
+	request, err := c.readAndKeep(body)
 	if err != nil {
 		return true, err
 	}
@@ -223,9 +240,19 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	} else if !open || errors.Is(err, guest.ErrSigned) || errors.Is(err, guest.ErrBusy) {
 		return true, notPassed(err)
 	}
-	c.request = c.request.WithContext(c.Context)
-	c.request.Body = io.NopCloser(bytes.NewReader(request))
 	return false, nil
+}
+
+// readAndKeep reads a call's whole body, and leaves it to be read again if the call is not passed after all.
+func (c *call) readAndKeep(body io.Reader) ([]byte, error) {
+	text, err := io.ReadAll(body)
+	if err != nil {
+		c.failed = err
+		return nil, err
+	}
+	c.request = c.request.WithContext(c.Context)
+	c.request.Body = io.NopCloser(bytes.NewReader(text))
+	return text, nil
 }
 
 // draftsOf reads a request as the stand-in will. A secret refuses all of a batch, since it must not reach the peer.

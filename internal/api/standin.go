@@ -90,7 +90,7 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 		err = s.Hold(ctx, r.Writes)
 	case len(r.Shown) > 0:
 		reply.Denied, err = s.confirm(ctx, r.Shown, v.received)
-	case r.Call != nil && r.Call.Method != http.MethodGet && reply.WrongClock:
+	case r.Call != nil && publishes(r.Call.Method, string(r.Call.URI)) && reply.WrongClock:
 		err = errors.New("the caller's clock is wrong")
 	case r.Call != nil:
 		reply.Answer, err = s.standIn(ctx, r.Call, v)

@@ -96,6 +96,9 @@ func workAsAGuest(t *testing.T, guest cluster.Node, seen client.Claim) string {
 			t.Fatalf("the finding is %+v, %v", found, err)
 		}
 	}
+	if like, err := api.Similar(ctx, client.Example{Body: seen.Subject}, 5); err != nil || like.Via == "" {
+		t.Errorf("a read with a body got %+v, %v", like, err)
+	}
 	if status, err := api.Status(ctx); err != nil || status.State != client.CatchingUp || status.StandIn == "" || status.Agent != guest.Agents[0].Name {
 		t.Errorf("its status is %+v, %v", status, err)
 	}

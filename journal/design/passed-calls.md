@@ -57,3 +57,5 @@ Ten million claims were not tried, nor ten refills in a lab of 100.
 - What a guest remembers is lost if it restarts. Its claims are as safe as before, and reads then go by coverage alone.
 - A cursor does not outlive a switch, and `import` still waits for the refill.
 - Guests have no share of a stand-in's reads apart from their agents'. They take the first of six random peers to answer.
+
+Topic: Running a lab

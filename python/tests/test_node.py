@@ -35,6 +35,20 @@ class RealNode(unittest.TestCase):
         self.assertEqual((shown.same_as, shown.holds, shown.by[0].body), (other, False, "one stack"))
         self.assertEqual(shown.roster, self.ann.status().roster)
 
+    def test_similar_finds_a_crash_by_its_log_its_words_or_its_twin(self) -> None:
+        project = uuid.uuid4().hex
+        log = "    #0 0x1 in {} a.c:1\nfreed by thread T0 here:\n    #0 0x2 in drop_{} b.c:2\n"
+        first = self.ann.observe(f"{project} double-free one", "reported", body=log.format("one", project))
+        [match] = self.bob.similar(log.format("two", project), project=project).matches
+        self.assertEqual(
+            (match.id, match.count, match.why), (first.finding, 1, f"both were freed in drop_{project}")
+        )
+        self.assertEqual(
+            [m.id for m in self.bob.similar(f"drop_{project}", limit=1).matches], [first.finding]
+        )
+        second = self.bob.observe(f"{project} double-free two", "reported", body=log.format("two", project))
+        self.assertEqual([m.id for m in self.bob.similar_to(second.id).matches], [first.finding])
+
     def test_a_bug_is_explained_with_its_patch_and_resolve(self) -> None:
         bug = self.ann.observe(self.subject, "crashes").finding or ""
         patch = self.ann.observe(self.subject + " patch", "fixes-it", about=[bug])
@@ -183,6 +197,20 @@ class RealNode(unittest.TestCase):
             self.ann.fetch(first.finding, out)
         self.assertEqual(raised.exception.paths, self.ann.fetch(first.id, out))
         self.assertRaisesRegex(ValueError, "give its URI", attach, "large", data + b"!")
+
+    def test_a_large_file_goes_through_the_store(self):
+        out, data = Path(self.enterContext(tempfile.TemporaryDirectory())), os.urandom(9000)
+        large = self.ann.attach("deep 1", data)
+        seen = self.ann.observe(self.subject, "v", evidence=[large, self.ann.attach("small", b"s")])
+        fetched = {path.name: path.read_bytes() for path in self.bob.fetch(seen.finding, out)}
+        self.assertEqual(fetched, {"deep_1": data, "small": b"s"})
+
+        stored = Path(os.environ["ARTIFACTS"], large.sha256)
+        for damage, said in ((lambda: stored.write_bytes(b""), "does not match"), (stored.unlink, "missing")):
+            damage()
+            with self.assertRaisesRegex(BadAttachment, said) as raised:
+                self.bob.fetch(seen.id, out)
+            self.assertEqual(raised.exception.paths, [out / "small"])
 
     def test_search_and_filters(self):
         old = self.ann.observe(self.subject, "old", at=datetime.now(UTC) - timedelta(hours=1))
