@@ -43,6 +43,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 ### Counting
 
 - [A resolve lists what it closes](design/a-resolve-lists-what-it-closes.md)
+- [A resolve names its claims](design/a-resolve-names-its-claims.md)
 - [The time of the code under test](design/built-at.md)
 - [Conclusions that rest on their roots](design/conclusions-rest-on-roots.md)
 - [Counting methods](design/counting-methods.md)
