@@ -171,8 +171,8 @@ func (r *Draft) match(payload []byte) (claim.ID, error) {
 	}
 	r.At, r.After, r.AfterResolve = got.At, got.After, got.AfterResolve
 	r.putInForm(&r.Claim)
-	if former := claim.FormerSpelling(r.Subject); r.Finding == nil && former != "" && r.SameAs == "" && got.Subject == former {
-		r.Finding = new(claim.FindingOf(former, claim.NormalVerdict(r.Verdict), r.Body))
+	if r.Finding == nil && r.SameAs == "" && slices.Contains(claim.FormerSpellings(r.Subject), got.Subject) {
+		r.Finding = new(claim.FindingOf(got.Subject, claim.NormalVerdict(r.Verdict), r.Body))
 	}
 	seal := claim.Seal
 	if r.Finding != nil {

@@ -58,7 +58,7 @@ func TestAGuestSignsOnlyWhatItsAgentAsked(t *testing.T) {
 		"AfterResolve": func(c *claim.Claim) { c.AfterResolve = at + 11*minute },
 		"Copy":         func(c *claim.Claim) { c.Copy = true },
 		// No observation has these.
-		"Parents": nil, "Drop": nil, "ByOwnTime": nil, "FixedAt": nil, "Seen": nil,
+		"Parents": nil, "Drop": nil, "ByOwnTime": nil, "FixedAt": nil, "Seen": nil, "Named": nil,
 	}
 	for field := range reflect.TypeFor[claim.Claim]().Fields() {
 		if _, listed := changes[field.Name]; !listed {
