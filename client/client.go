@@ -85,6 +85,9 @@ func Fresh() Option { return func(c *Client) { c.stale, c.fresh = false, true } 
 // OwnAnswer insists on the node's own answer. Without it, one that is filling its disk passes calls to a peer.
 func OwnAnswer() Option { return func(c *Client) { c.local = true } }
 
+// BriefStatus accepts a Status from a node that is rebuilding its index. That has no digests, horizons or numbers of claims.
+func BriefStatus() Option { return func(c *Client) { c.prefer = PreferBrief } }
+
 // RefuseMissing makes a publish with missing parents fail with 409 instead of waiting as pending.
 func RefuseMissing() Option { return func(c *Client) { c.refuseMissing = true } }
 

@@ -19,6 +19,9 @@ const (
 	LocalHeader = "Echomem-Local"
 )
 
+// PreferBrief is the Prefer header of BriefStatus.
+const PreferBrief = "return=minimal"
+
 // View says how much of the lab an answer reflects.
 type View struct {
 	Connected int        `json:"connected" doc:"The nodes whose acknowledged claims and records this node holds, as of at most 5 s ago. It counts itself."`

@@ -155,16 +155,21 @@ func (p *Passer) prepare(c *call, own *Server) (err error) {
 	switch c.peers = own.Mesh.Status(); {
 	case c.peers.Ready:
 		p.guest.End()
-		err = p.guest.Return(ctx, own, read)
-	case !read:
+		err = p.guest.Return(ctx, own)
+	case !read || asksStale(c.request):
 		err = p.guest.StayHome(ctx, own)
-	case !asksStale(c.request): // refused here, or the node could be ready by the time that own looks
+	default: // refused here, or the node could be ready by the time that own looks
 		return c.mayRead()
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = errBehind
 	}
 	return notPassed(err)
+}
+
+// lacksShown reports whether this node's agents may have read claims through a peer that its own store has yet to get.
+func (s *server) lacksShown() bool {
+	return s.HasShown != nil && s.HasShown() && !s.Mesh.Status().Ready
 }
 
 func notPassed(err error) error {

@@ -12,9 +12,11 @@ import (
 )
 
 // Describe answers /healthz and /v1/status for a guest that has no store open, and reports whether it has. A client asks the
-// first for the time before it publishes, and the second for its agent's name.
+// first for the time before it publishes, and the second for its agent's name. It must ask for a brief status, or it might
+// take what is left out for fact: `diff` would find two empty digests equal.
 func (p *Passer) Describe(w http.ResponseWriter, r *http.Request, rebuild progress.Report) bool {
-	describes := r.Method == http.MethodGet && (r.URL.Path == "/healthz" || r.URL.Path == "/v1/status")
+	brief := r.URL.Path == "/v1/status" && r.Header.Get("Prefer") == client.PreferBrief
+	describes := r.Method == http.MethodGet && (r.URL.Path == "/healthz" || brief)
 	if !describes || !rebuild.Running() || !p.guest.CanPass(r.Context(), false) {
 		return false
 	}

@@ -80,7 +80,7 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 	}
 	switch {
 	case r.Process == 0:
-		err = await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age)), nil })
+		err = await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age), r.KeptDisk), nil })
 		reply.Process, reply.Summary = s.process, s.Registry.View().Summary()
 	case r.Process != s.process:
 		err = errors.New("it has restarted")

@@ -71,6 +71,8 @@ type Guest struct {
 	at     atomic.Int32 // a stage, which changes under mu
 	began  atomic.Pointer[time.Time]
 	passed atomic.Bool
+	// keptDisk is that of a Request.
+	keptDisk atomic.Bool
 
 	mu sync.Mutex
 	choice
@@ -111,10 +113,21 @@ func (g *Guest) StandIn() string {
 	return g.peers[0].node.Name
 }
 
-// Begin makes the node a guest.
-func (g *Guest) Begin() {
+// HasShown reports whether peers have answered reads with claims that the node's own store may lack.
+func (g *Guest) HasShown() bool {
+	if !g.Away() {
+		return false
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.shownBy != 0
+}
+
+// Begin makes the node a guest. keptDisk is set if it still has all that it has acknowledged.
+func (g *Guest) Begin(keptDisk bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.keptDisk.Store(keptDisk)
 	if g.stage() != passing {
 		g.began.Store(new(time.Now()))
 		g.at.Store(int32(passing))
@@ -142,12 +155,12 @@ func (g *Guest) comeHome() {
 	}
 }
 
-// Return follows End. It waits until the node's own store may answer a publish or a read.
-func (g *Guest) Return(ctx context.Context, own Store, read bool) error {
+// Return follows End. It waits until the node's own store may answer a call. A publish too may rest on what was shown, as a resolve does.
+func (g *Guest) Return(ctx context.Context, own Store) error {
 	g.mu.Lock()
 	shownAt := g.shownAt
 	g.mu.Unlock()
-	if err := g.offer(ctx, &g.ownAccepted, func(writes []Write) error { return own.Hold(ctx, writes) }); err != nil || !read {
+	if err := g.offer(ctx, &g.ownAccepted, func(writes []Write) error { return own.Hold(ctx, writes) }); err != nil {
 		return err
 	}
 	if err := own.AwaitSync(ctx, shownAt); err != nil {
@@ -159,7 +172,7 @@ func (g *Guest) Return(ctx context.Context, own Store, read bool) error {
 	return nil
 }
 
-// StayHome is for a publish that cannot be passed. The node's own store must first have the writes, since a claim may have to follow them.
+// StayHome is for a publish or a stale read that cannot be passed. The node's own store must first have the writes, since a claim may have to follow them.
 func (g *Guest) StayHome(ctx context.Context, own Store) error {
 	return g.offer(ctx, &g.own, func(writes []Write) error {
 		for i := range writes {

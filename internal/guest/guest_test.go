@@ -91,7 +91,7 @@ func newGuest(t *testing.T) (*Guest, []*fake) {
 		})
 		return near, nil
 	}})
-	g.Begin()
+	g.Begin(false)
 	t.Cleanup(g.End)
 	var peers []*fake
 	for _, n := range g.candidates() {
@@ -169,7 +169,7 @@ func TestWhoeverTakesOverGetsTheWritesAndCatchesUp(t *testing.T) {
 
 	own := new(fake)
 	g.End()
-	if err := g.Return(t.Context(), own, true); err != nil || g.Away() || own.syncedTo.Before(before) {
+	if err := g.Return(t.Context(), own); err != nil || g.Away() || own.syncedTo.Before(before) {
 		t.Errorf("it returned with %v, in sync to %v", err, own.syncedTo)
 	}
 	wantHeld(t, own, "stored", "in doubt")

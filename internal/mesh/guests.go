@@ -30,8 +30,8 @@ func GuestDialer(ctx context.Context, registry *identity.Registry, self *identit
 }
 
 // MayStandIn reports whether this node has been in sync, since a guest started, with as much of the lab as that one must be before it answers.
-func (m *Mesh) MayStandIn(guest identity.Node, started time.Time) (may bool) {
+func (m *Mesh) MayStandIn(guest identity.Node, started time.Time, keptDisk bool) (may bool) {
 	age := time.Since(started) // first, so that a delay makes the start seem later
-	m.input(func(now time.Duration) { may = m.machine.WouldAdmit(now, max(1, now-age), guest) })
+	m.input(func(now time.Duration) { may = m.machine.WouldAdmit(now, max(1, now-age), guest, keptDisk) })
 	return may
 }

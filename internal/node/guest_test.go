@@ -99,7 +99,7 @@ func workAsAGuest(t *testing.T, guest cluster.Node, seen client.Claim) string {
 	if like, err := api.Similar(ctx, client.Example{Body: seen.Subject}, 5); err != nil || like.Via == "" {
 		t.Errorf("a read with a body got %+v, %v", like, err)
 	}
-	if status, err := api.Status(ctx); err != nil || status.State != client.CatchingUp || status.StandIn == "" || status.Agent != guest.Agents[0].Name {
+	if status, err := api.With(client.BriefStatus()).Status(ctx); err != nil || status.State != client.CatchingUp || status.StandIn == "" || status.Agent != guest.Agents[0].Name {
 		t.Errorf("its status is %+v, %v", status, err)
 	}
 

@@ -160,6 +160,9 @@ func (r *Draft) match(payload []byte) (claim.ID, error) {
 	if err = cmp.Or(r.Err, err); err != nil {
 		return id, err
 	}
+	if r.Kind == claim.Resolve { // no honest peer seals one
+		return id, errors.New("its kind")
+	}
 	earliest, latest := r.At, r.believed()
 	if r.Dated {
 		latest = r.At

@@ -50,7 +50,7 @@ type server struct {
 
 // New returns a server for one client, which speaks as the agent of node's token. Its tools touch only the files beneath a folder, if one is named.
 func New(node *client.Client, version, folder string) *sdk.Server {
-	s := &server{node: node.With(client.RefuseMissing()), files: workspace(folder)}
+	s := &server{node: node.With(client.RefuseMissing(), client.BriefStatus()), files: workspace(folder)}
 	m := &toolbox{Server: sdk.NewServer(&sdk.Implementation{Name: "echomem", Version: version}, &sdk.ServerOptions{Instructions: instructions}), said: map[string]bool{}}
 	yes, no := true, false
 	reads := &sdk.ToolAnnotations{ReadOnlyHint: true, OpenWorldHint: &no}
