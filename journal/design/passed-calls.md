@@ -49,6 +49,24 @@ Three nodes on one busy machine held a million claims, made by 0.5.0. One was re
 All 1,117 passed reads, of 15 kinds, were answered. But for `next`, each equalled a peer's own answer, apart from coverage, cursors, versions, `accepted_at` and the order of lists.
 Ten million claims were not tried, nor ten refills in a lab of 100.
 
+## What a test found
+
+A model that had not written it tried it on real nodes, and found four wrong answers with honest peers. Each now has a test that failed before.
+
+| History | Wrong answer | Rule |
+| --- | --- | --- |
+| Of five nodes, A's 201 is only on A and B. Both stop cleanly, and A rebuilds. | A's agent got 404 for it through C, though A's disk had it. | A guest that has kept its disk needs a stand-in that has met all the other nodes. So a rebuild passes nothing while one is down. |
+| A guest passes a publish, and loses its peers. | A read with `stale=true` got 404 for it. | Such a read first gives the store the remembered claims, as a publish did. |
+| A rebuilding guest shows a finding, loses its peers, and opens its store. | An observation with that finding's id as its only evidence was taken. | Until it is ready, its echo guards doubt it as they do an empty disk. A publish at the takeover waits for what was shown, as a read did. |
+| A program asks a rebuilding guest for its status. | It had empty digests and no horizons. By their code, `diff` takes two such nodes for equal, and `import` skips its check of the far horizon. | It is 503 again, unless the caller asks for a brief one, as MCP does. |
+
+Retries across a killed stand-in and the takeover kept their id. Withheld text, revoked agents, other nodes' agents, calls that are not listed, and a caller with no key got nothing.
+Commands of 0.5.0 worked through a guest. The checker's changes leave calls that were not passed as strictly judged as before.
+
+These were reasoned, and not run. A rebuild still misses its own 201 if the one other holder was wiped before it spread. A stream or `standing`
+that comes just after the takeover does not wait for passed writes, though its coverage is true. If a caller leaves between the signing and the
+stand-in's write, and its retry needs another `after`, the remembered first attempt gives the request a second id at the next switch.
+
 ## Left out
 
 - A claim with a missing parent gets 503. Pending on the stand-in, it would be in a pool that its agent soon cannot see or purge.
