@@ -9,4 +9,8 @@ The checker chose one time for each name, and for a name that was also the repor
 
 The first guess was a resolve that had been pending, since the failure seemed to begin with it. The count had in fact been 0 since the resolve before.
 
+`TestPassedCallsThroughKillsAndSplits` then failed once with bounds that crossed, 9 to 8, where every node gave 8. No passed call was involved. A run of code from before a fix was dated just after that fix,
+and the resolve listed the date. The run was retracted, so another origin's copy of it had that date, and stayed closed. The checker's lower bound took no date after a fix to be listed.
+It now allows that one, if the block lists it, and the same history passes.
+
 Topic: Tests

@@ -77,14 +77,23 @@ func (r closer) mayClose(f *finding, root *claim, late span) bool {
 	switch {
 	case r.mayGoByDate && before:
 		return true
-	case !r.mayList, !before && !r.movable:
+	case !r.mayList:
 		return false
+	case !before && !r.movable:
+		return root.request.Run != "" && slices.ContainsFunc(f.claims, func(c *claim) bool { return r.mayListLateRun(c, late) })
 	case !r.movable && mayGoByBuild(f, root):
 		return true
 	case root.request.Run == "":
 		return r.signing.mayHold(root)
 	}
 	return slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
+}
+
+// mayListLateRun reports whether c is a run of older code, with a date after the fix that is within some bounds. The resolve
+// lists that date, since the run has it once c is retracted. So a copy of the run stays closed.
+func (r closer) mayListLateRun(c *claim, late span) bool {
+	olderCode := c.request.Run != "" && c.request.BuiltAt != "" && c.tested() <= r.at
+	return olderCode && late.least <= int(c.at) && int(c.at) <= late.most && r.signing.mayHold(c)
 }
 
 // mayListWithin reports whether the resolve can list a date within some bounds.
