@@ -17,6 +17,7 @@ type Step struct {
 	Sum
 
 	topic Topic // of a first step that was read from its row
+	names Names // of one that was read from a covering entry which has them
 }
 
 // Sum is a finding's steps summed up as if nothing had been withdrawn or copied.
