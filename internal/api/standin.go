@@ -211,7 +211,7 @@ func (s *server) confirm(ctx context.Context, counts []guest.Count, asked time.T
 	err = await(ctx, func() (bool, error) {
 		inSync := !s.Mesh.Status().SyncedAt.Before(asked)
 		for ; len(counts) > 0; counts = counts[1:] {
-			if reached, err := s.reaches(&counts[0]); err != nil && !errors.Is(err, query.ErrNotFound) {
+			if reached, err := s.reaches(ctx, &counts[0]); err != nil && !errors.Is(err, query.ErrNotFound) {
 				return false, err
 			} else if !reached {
 				return inSync, nil
@@ -227,14 +227,14 @@ func (s *server) confirm(ctx context.Context, counts []guest.Count, asked time.T
 	return denied, err
 }
 
-func (s *server) reaches(shown *guest.Count) (bool, error) {
+func (s *server) reaches(ctx context.Context, shown *guest.Count) (bool, error) {
 	var own client.Finding
 	if id, err := parseID("id", shown.ID); err == nil {
 		held, err := s.Queries.Claim(id)
 		c := claimOf(&held)
 		return err == nil && c.Count != nil && float64(*c.Count) >= shown.Count, err
 	} else if id, err := parseFindingID("id", shown.ID); err == nil {
-		f, _, _, err := s.Queries.ReadFinding(id, false, false)
+		f, _, _, err := s.Queries.ReadFinding(ctx, id, false, false)
 		if err != nil {
 			return false, err
 		}
