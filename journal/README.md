@@ -180,6 +180,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md) (superseded)
 - [How a backup tells a lost claim from an expired one](design/lost-or-expired.md)
 - [A pager that can be killed and moved](design/paging.md) (superseded)
+- [Passed calls](design/passed-calls.md)
 - [Pending claims in a backup](design/pending-claims-in-a-backup.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)

@@ -49,7 +49,7 @@ func (s *server) putArtifact(c *call, params *artifactParams) error {
 	if err != nil {
 		return err
 	}
-	body, err := s.openBody(c, client.MaxArtifact, copies)
+	body, err := s.limits.openBody(c, client.MaxArtifact, copies)
 	if err != nil {
 		return err
 	}
