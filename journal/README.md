@@ -296,6 +296,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
+- [The budget of a claim](measurements/the-budget-of-a-claim.md)
 - [The limits of the live path](measurements/the-limits-of-the-live-path.md)
 - [The writer in a refill](measurements/the-writer-in-a-refill.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)

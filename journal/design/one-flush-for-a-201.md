@@ -44,6 +44,15 @@ These runs had all nodes on one host, which [has since lost the gain](#tested-fr
 | Its p99 | 688, 14.5, 29.4 | 11.5, 19.5, 18.9 |
 | CPU a claim a node, µs | 207, 217, 232 | 188, 205, 210 |
 
+A second set, of 6 s each on a quiet host, was steadier. The aim was 0.8 of the median. It is met where the disk is busy, and missed where it is not.
+
+| | 4fc47e43 | With this |
+| --- | --- | --- |
+| 8 nodes at 1,333 a second: median 201, ms | 4.5, 4.8, 4.4 | 3.0, 2.9, 2.8 |
+| Its p99 | 60.9, 14.1, 12.8 | 9.6, 9.1, 8.8 |
+| CPU, µs | 201, 197, 205 | 172, 172, 162 |
+| 3 nodes at 200 a second: median 201, ms | 3.1, 3.2, 2.9 | 2.5, 2.6, 2.6 |
+
 ## Tests
 
 `TestASharedFlushLeavesTheNoteOnlyWhereItMay` counts the flushes in each case. `TestALogThatLosesItsEndInAPowerCutMakesNoMajority` cuts the power of a real file system just after a 201,
