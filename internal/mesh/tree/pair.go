@@ -1,6 +1,6 @@
 // Package tree keeps a node's places in the two trees along which live claims spread.
 //
-// Each tree lays the nodes out as a heap, in an order of its own. A link up always leads to an earlier place, so there
+// Each tree lays the nodes out in heaps, in an order of its own. A link up always leads to an earlier place, so there
 // is no cycle and nothing to agree on. A node that reaches no earlier place is the root of its side.
 //
 // Nobody waits for a tree to be repaired, since the other carries on. So a node leaves its uplink only once that has
@@ -111,6 +111,17 @@ func (p *Pair) Keepers() (keepers []*identity.Node) {
 		}
 	}
 	return keepers
+}
+
+// Root returns that of the first tree, or nil if this node is.
+func (p *Pair) Root() *identity.Node {
+	t := p.trees[0]
+	for _, rank := range t.layout.ranks[:t.place()] {
+		if t.members.Has(rank) {
+			return &t.roster.Nodes[rank]
+		}
+	}
+	return nil
 }
 
 // Children returns how many children the node has in all.
