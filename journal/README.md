@@ -180,6 +180,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md) (superseded)
 - [How a backup tells a lost claim from an expired one](design/lost-or-expired.md)
 - [A pager that can be killed and moved](design/paging.md) (superseded)
+- [Passed calls](design/passed-calls.md)
 - [Pending claims in a backup](design/pending-claims-in-a-backup.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
@@ -300,6 +301,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
+- [The budget of a claim](measurements/the-budget-of-a-claim.md)
 - [The limits of the live path](measurements/the-limits-of-the-live-path.md)
 - [The writer in a refill](measurements/the-writer-in-a-refill.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)
