@@ -31,6 +31,10 @@ The two sides of a split may share one slow link. A node whose pull across has w
 Nodes do so one by one, in reverse order of rank, until the link is quick enough for the rest. The first of a side goes on. While much is left it tries another peer, ever more seldom.
 A node tries across again once its side has brought it nothing for 8 s, or after a minute, and is then twice as patient.
 
+## Bulk work
+
+After each piece, the work rests 16 times as long as it waited for a core. A node that is alone on four cores never rests.
+
 ## Cuts
 
 Heartbeats also merge the lived time, the dates that slow clocks have given, when a restore last ran, and the furthest horizon that has been taken back.
