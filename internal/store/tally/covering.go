@@ -272,7 +272,10 @@ func (ix *Index) EachCoveringEntry(filed string, from uint64, batch int, wanted 
 	}
 	first, topic := appendKeyEnd(shifted([]byte(filed)), from), topicOf(filed)
 	scanErr := ix.subjects.ScanGroup(uint64(topic), first, endOfPrefix(first[:len(filed)+1]), func(key, value []byte) bool {
-		coveringEntries = slices.Grow(coveringEntries, 1)[:len(coveringEntries)+1]
+		if n := len(coveringEntries); n == cap(coveringEntries) { // they are large, and append would allocate four batches on the way to one
+			coveringEntries = slices.Grow(coveringEntries, max(1, min(3*n, batch-n)))
+		}
+		coveringEntries = append(coveringEntries, CoveringEntry{})
 		c := &coveringEntries[len(coveringEntries)-1]
 		err = c.readFirst(ix.base, filed, findingOfSubjectKey(key), value)
 		c.Head.Topic = topic
