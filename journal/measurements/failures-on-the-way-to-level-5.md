@@ -25,7 +25,8 @@ The host withheld 13% of the cores on average, and 40 to 57% for half an hour.
 | ec4cf1e | `TestClaimsReachEveryNode`, with the race detector, on a machine that was 70% idle | So starvation was a wrong guess. Alone it took 27 s, with 244 s of CPU in the kernel, and 25 s on 4fc47e43. The detector maps fresh shadow pages for each allocation over 64 KiB. Each is read and then written, and that second fault interrupts every other core, which is slow on a virtual machine. | `GORACE=clear_shadow_mmap_threshold` makes it clear them in place. The test then took 3.3 s, with 3 s in the kernel. |
 | c19e5e6 | `TestExpiryThroughCrashes` | [Two attempts of a resolve made two claims.](../bugs/9500-two-attempts-of-a-resolve-made-two-claims.md) The same commit had passed once. | Fixed. |
 | | `TestAPolicyRescuesALabWhoseDisksAreAllFull` | It failed in 3 runs of 30, each with a 507 just after the drop. It waited for one node's drop, and a node takes its room back after that. | It waits until each node's status says that it has room, and then still wants the first publish to succeed. |
-| | `TestExpiryThroughAllFaults` | CI's output was not kept. On 22 shared cores it failed again, since a cut of 400,000 pinned claims took up to 47 s. | |
+| | `TestExpiryThroughAllFaults` | CI's output was not kept. On 22 shared cores it failed again, since a cut of 400,000 pinned claims took up to 47 s. | A collector now remembers counts between markings. The test then passed at a load of 150 to 500, with 695,000 claims held. |
+| 458bb33 | `TestAnExplanationReadsFewOfItsSubjectsNotes`, with the race detector | Covering entries had grown, and a batch of them grew by `append`. That took 81 to 96 bytes a note of the test's 100, and up to 108 with the detector. | The batch grows fourfold: 62 to 91 with the detector, in 40 readings. |
 
 The changes to tests from 98aabb0 on have had no independent review, but for that of `TestAPolicyRescuesALabWhoseDisksAreAllFull`.
 A model that had not written it found it as strict, except that room may now come up to a minute after the drop, for which the docs promise no time. It passed 20 runs of 20 on a busy machine.
