@@ -44,7 +44,7 @@ func (s *selection) byCount(after string) (findings []Finding, next string, err 
 }
 
 func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
-	narrow, err := r.narrow()
+	narrow, size, err := r.narrow()
 	r.give = fn
 	if err == nil {
 		err = r.start(from)
@@ -53,6 +53,9 @@ func (r *ranking) list(from []byte, fn func([]byte, uint64) bool) error {
 		low, candidates := 0, narrow
 		if narrow == nil {
 			low, candidates = r.band(int(r.at.Count))
+		} else if size > mostSorted && tally.Level(int(r.at.Count)) > 0 { // too many to evaluate them all for the first few
+			low, candidates = r.band(int(r.at.Count))
+			candidates = tally.Both(narrow, candidates)
 		}
 		err = r.listBand(max(low, r.MinCount), candidates)
 	}
@@ -85,20 +88,20 @@ func (r *ranking) goTo(count int) {
 
 const unsurveyed = pause - 1
 
-// narrow returns all that the text filters leave, if that is little.
-func (r *ranking) narrow() (tally.Falling, error) {
+// narrow returns all that the text filters leave and how many that is, if it is little.
+func (r *ranking) narrow() (_ tally.Falling, size int, _ error) {
 	if !r.hasSubject && r.prefix == "" && !r.HasVerdict && !r.search.Wanted() && r.since == 0 {
-		return nil, nil
+		return nil, 0, nil
 	}
 	source, err := r.source()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	findings, all, err := bySeq(source).gather(mostNarrow)
 	if !all {
-		return nil, err
+		return nil, 0, err
 	}
-	return FallingOf(findings), err
+	return FallingOf(findings), len(findings), err
 }
 
 // band returns the lowest count of the same level as another, and the findings that could have such a count.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -160,5 +161,30 @@ func TestASearchReadsInVainOnlyOnce(t *testing.T) {
 	ingest(t, s, w.observe(0, "a double-free after an overflow")) // in the open block, which was read in vain too
 	if again := search(2); again > first/2 {
 		t.Fatalf("it took %d reads, and then %d", first, again)
+	}
+}
+
+func TestTheHighestCountsOfACommonVerdictAreFoundWithoutTheRest(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	for i := range 6000 {
+		w.observe(0, fmt.Sprint(i))
+	}
+	for by := range 4 {
+		w.saw(by, "another verdict", "")
+		for _, subject := range []string{"1", "20", "300"}[:min(4-by, 3)] {
+			w.observe(by, subject)
+		}
+	}
+	s := w.open(fs)
+	ingest(t, s, w.claims...)
+	q := FindingQuery{Verdict: "exploitable", ByCount: true, Limit: 5}
+	found, _, err := s.Findings(t.Context(), q)
+	must(t, errors.Join(err, s.Close()))
+	w.equal("the counts", []int{found[0].Count, found[1].Count, found[2].Count, found[3].Count, found[4].Count}, []int{4, 3, 2, 1, 1})
+	q.Limit = 2
+	subjects, reads := w.coldFindings(t, fs, q)
+	w.equal("what is found", subjects, []string{"1", "20"})
+	if reads > 150 {
+		t.Fatalf("it took %d reads", reads)
 	}
 }
