@@ -166,7 +166,7 @@ func TestASearchReadsInVainOnlyOnce(t *testing.T) {
 
 func TestTheHighestCountsOfACommonVerdictAreFoundWithoutTheRest(t *testing.T) {
 	w, fs := newWorld(t, 1, 4), disktest.New()
-	for i := range 6000 {
+	for i := range 20_000 {
 		w.observe(0, fmt.Sprint(i))
 	}
 	for by := range 4 {
@@ -175,7 +175,7 @@ func TestTheHighestCountsOfACommonVerdictAreFoundWithoutTheRest(t *testing.T) {
 			w.observe(by, subject)
 		}
 	}
-	s := w.open(fs)
+	s := open(t, Options{FS: fs, Dir: "data", Signers: w}) // with one commit, so that no merge changes the reads
 	ingest(t, s, w.claims...)
 	q := FindingQuery{Verdict: "exploitable", ByCount: true, Limit: 5}
 	found, _, err := s.Findings(t.Context(), q)
@@ -184,7 +184,7 @@ func TestTheHighestCountsOfACommonVerdictAreFoundWithoutTheRest(t *testing.T) {
 	q.Limit = 2
 	subjects, reads := w.coldFindings(t, fs, q)
 	w.equal("what is found", subjects, []string{"1", "20"})
-	if reads > 150 {
+	if reads > 80 {
 		t.Fatalf("it took %d reads", reads)
 	}
 }

@@ -30,6 +30,21 @@ Only the records lie outside it, so a fold has their stamp, as an event id has.
 With names in the covering entries, `BenchmarkFold` took 4.7 µs a run, and 62% of that was looking up each name, only to find the step that was already in hand.
 On a cold store each look-up is a read of the disk too. A fold that judges over an eighth of a finding now goes once along its lists, and keeps a bit for those with several steps.
 That gave 2.2 µs (one run each, on a busy machine). After a resolve the omitted steps are read in order, and not origin by origin.
+In turn on a quiet machine, the code before all this took 4.4, 4.5 and 4.5 µs, and the code after it 1.8, 2.0 and 2.7.
+
+## Figures
+
+One real node and one crash with ten million runs by five agents, once, on a busy machine. The earlier figures are those of [the fold](folding-a-large-finding.md#figures), whose runs had evidence too.
+
+| Step | Before, s of CPU | Now |
+| --- | --- | --- |
+| The first read ever | | 35 |
+| The first after a kill | 177 | 0.09 |
+| The first after one agent retracts | 36 | 15 |
+| The first after another kill | | 0.07 |
+| A resolve | 367 | The client gave up after 60 s. |
+
+During the first read, a second reader of that finding got 503 each second, and a list of another finding answered at once.
 
 ## What went wrong
 
