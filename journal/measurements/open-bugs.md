@@ -11,6 +11,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [8653b](../design/a-resolve-names-its-claims.md) | A resolve names its finding's latest 32,768 claims. It hides a regression that an agent's own clock dates among the older ones, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
 | Wrong answer | [8501b](../bugs/8501-from-now-went-by-dates.md) | A new `watch --from now` skips a bug that only backdated claims confirm before its node has filled an empty disk. | [8501b](../../test/open/8501b-a-pager-from-now-skips-backdated-news-on-an-empty-disk.py) |
 | Wrong answer | [9601](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | After a resolve, one log that is imported under two methods' names gives two open methods. | [9601](../../test/open/9601-one-log-gives-two-open-methods.py) |
+| Wrong answer | [9510](../design/expiry-by-cuts.md#a-review-of-remembered-counts) | By reading: after a drop has taken an old sighting, a late resolve from a node that never held it closes the finding, which that sighting would have kept open. | None |
 | Wrong answer | [9700b](../bugs/9700-a-cut-hid-a-regression.md) | By reading: a cut may drop an origin's middle sighting that only one resolve closes. If that resolve is then retracted, and another closes the first and the last, the bug does not reopen. | None |
 | Wrong answer | [9801](../design/passed-calls.md#what-a-test-found) | By reading: a rebuild misses its own 201 if the one other holder was wiped before it spread, and a caller that leaves just after a passed claim is signed can get a second id. | None |
 | Wrong answer | 9802 | A keeper that was cut off still gave 202 for expired claims 80 s after the heal, where the others gave 410: [2 runs of 10, and 7 of at most 18 on 0.5.0](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md). The cause is unknown. | None |
