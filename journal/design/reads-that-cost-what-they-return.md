@@ -67,7 +67,7 @@ With 15 million claims there are only single runs, on a machine whose load was 8
 
 ## What is left
 
-Six of those reads still take over a second cold. Helpers do not lessen the reads of the disk, so a rationed disk gains only what the MiB show.
+Seven of those reads still take over a second cold. Helpers do not lessen the reads of the disk, so a rationed disk gains only what the MiB show.
 
 - Each derivation of a listed finding costs its row and its root's, for `cited_withdrawn`, and nothing remembers that. It is half of a hot subject and of `sort=count`.
 - A large finding's `explain` reads the evidence of its first 16,384 steps from the log, after each start.
