@@ -162,6 +162,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
 - [Standing back](design/standing-back.md)
+- [Starting a thousand nodes on ten cores](design/starting-a-thousand-nodes.md)
 - [Telling live claims from a backlog (not kept)](design/telling-live-claims-from-a-backlog.md) (superseded)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
 - [What keeps a heal going (nothing kept)](design/what-keeps-a-heal-going.md) (superseded)

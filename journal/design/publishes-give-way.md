@@ -45,6 +45,18 @@ We did not keep the first form, which began the backlog's rise afresh each time:
 
 The last of the 80 nodes was back after 17 to 20 s, so no run settled within the 15 s that the yardstick wants.
 
+Two more scenarios ran there, **once each**, on c19e5e64 and on 3f892582, which has other changes too. The host was noisier, and took up to 3% of the time.
+
+| | Build | Busy before, % | Reads refused | 429s | Worst p99, s | Settled, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `forty`, 900 a second | Before | 63 | 1,902 of 5,452 | 5,525 | 9.1 | Not in 25 |
+| | Now | 59 | 0 of 5,958 | 3,722 | 1.5 | 20 |
+| `roll`, 1,700 a second | Before | 90 | 1,116 of 3,355 | 5,510 | 26 | Not in 20 |
+| | Now | 97 | 66 of 5,921 | 2,801 | 2.4 | 7.8 |
+
+So `forty` still misses its limits at 59% busy, where no publish should be refused, and `roll` at 97% misses that of 1% of reads.
+We did not run `tenth`, `slow`, `cut` or `split`, nor 800 nodes. Nothing is known from real nodes of how many publishes a long heal on crowded cores now refuses.
+
 ## What the simulation found
 
 - With links of 250 ms, a heal's watermarks are over 1.5 s old however few claims are published, and seeds 2 and 4 of `TestTheQueuesOfAHealRefuseNothing` refused 53 and 12 publishes. In a heal the limit is now 2.5 s.
