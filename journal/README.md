@@ -77,6 +77,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Expiry leaves the pool alone](design/expiry-leaves-the-pool-alone.md)
 - [Expiry waits for the lab, and records what it has shown](design/expiry-waits-and-records.md)
 - [Late copies of a run](design/late-copies-of-a-run.md) (superseded)
+- [Remembering counts between cuts](design/remembering-counts.md)
 - [Seal, then mark](design/seal-then-mark.md)
 - [Taking old claims back](design/taking-old-claims-back.md) (superseded)
 - [Taking room back](design/taking-room-back.md) (superseded)
@@ -127,6 +128,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Second copies at keepers](design/keepers.md)
 - [Refusing on the lab's lag](design/overload.md) (superseded)
 - [Paying for memory before it is taken](design/paying-for-memory.md)
+- [Publishes give way before reads do](design/publishes-give-way.md)
 - [Publishing under load, and when to refuse](design/publishing-under-load.md) (superseded)
 - [What the mesh costs a claim, and what is left](design/second-copy-cost.md)
 - [Serving agents in turn](design/serving-agents-in-turn.md)
@@ -160,6 +162,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [When to pull, and when to be ready](design/repair-and-readiness.md) (superseded)
 - [The slowest node in a heal](design/slowest-node-in-a-heal.md)
 - [Standing back](design/standing-back.md)
+- [Starting a thousand nodes on ten cores](design/starting-a-thousand-nodes.md)
 - [Telling live claims from a backlog (not kept)](design/telling-live-claims-from-a-backlog.md) (superseded)
 - [The tail of a heal, and covering one's own side](design/the-tail-of-a-heal.md)
 - [What keeps a heal going (nothing kept)](design/what-keeps-a-heal-going.md) (superseded)
@@ -178,6 +181,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [A restore holds back the lab's reads](design/holding-reads-for-a-restore.md) (superseded)
 - [How a backup tells a lost claim from an expired one](design/lost-or-expired.md)
 - [A pager that can be killed and moved](design/paging.md) (superseded)
+- [Passed calls](design/passed-calls.md)
 - [Pending claims in a backup](design/pending-claims-in-a-backup.md)
 - [When an export may replace the last one](design/replacing-an-export.md)
 - [Seeing a sick machine from anywhere](design/seeing-a-sick-machine.md)
@@ -192,6 +196,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 ### Spreading claims
 
+- [A heap for each zone](design/a-heap-for-each-zone.md)
 - [A wire that can grow](design/a-wire-that-grows.md)
 - [An idle second tree, and what made a claim cheaper instead](design/an-idle-second-tree.md)
 - [A window in place of the lab's lag](design/flow-control.md) (superseded)
@@ -201,6 +206,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Positions in place of keys](design/positions-in-place-of-keys.md)
 - [When to leave an uplink, and which to take](design/silent-uplinks.md)
 - [Watermarks under a slewed clock](design/slewed-clocks.md)
+- [Smaller rules of the mesh and the store](design/smaller-rules-of-the-mesh-and-store.md)
 - [Splitting second copies by their jobs](design/splitting-copies.md)
 - [What breaks next: 10,000 nodes](design/ten-thousand-nodes.md)
 - [The pace of waves](design/the-pace-of-waves.md)
@@ -279,6 +285,10 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [The open bugs, and the leads that nobody has tried](measurements/open-bugs.md)
 - [Trying to break backups and the mending of the log](measurements/trying-to-break-backups-and-mending.md)
 
+### Expiry
+
+- [A cut of 160 million claims](measurements/a-cut-of-160-million-claims.md)
+
 ### Measuring speed
 
 - [A leaf with a large store](measurements/a-leaf-with-a-large-store.md)
@@ -287,10 +297,12 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [What the fixes cost together](measurements/cost-of-the-fixes.md)
 - [Where a claim's CPU went](measurements/cpu-per-claim.md)
 - [A thousand nodes on one machine](measurements/crowded-machine.md)
+- [Figures beside the third release](measurements/figures-beside-the-third-release.md)
 - [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [The figures of the first release](measurements/figures-of-the-first-release.md)
 - [How speed is measured](measurements/measuring.md)
 - [What the second round's speed work came to](measurements/second-round-figures.md)
+- [The budget of a claim](measurements/the-budget-of-a-claim.md)
 - [The limits of the live path](measurements/the-limits-of-the-live-path.md)
 - [The writer in a refill](measurements/the-writer-in-a-refill.md)
 - [What the third round's speed work came to](measurements/third-round-figures.md)

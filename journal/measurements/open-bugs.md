@@ -11,6 +11,10 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Wrong answer | [8653b](../design/a-resolve-names-its-claims.md) | A resolve names its finding's latest 32,768 claims. It hides a regression that an agent's own clock dates among the older ones, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
 | Wrong answer | [8501b](../bugs/8501-from-now-went-by-dates.md) | A new `watch --from now` skips a bug that only backdated claims confirm before its node has filled an empty disk. | [8501b](../../test/open/8501b-a-pager-from-now-skips-backdated-news-on-an-empty-disk.py) |
 | Wrong answer | [9601](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | After a resolve, one log that is imported under two methods' names gives two open methods. | [9601](../../test/open/9601-one-log-gives-two-open-methods.py) |
+| Wrong answer | [9510](../design/expiry-by-cuts.md#a-review-of-remembered-counts) | By reading: after a drop has taken an old sighting, a late resolve from a node that never held it closes the finding, which that sighting would have kept open. | None |
+| Wrong answer | [9700b](../bugs/9700-a-cut-hid-a-regression.md) | By reading: a cut may drop an origin's middle sighting that only one resolve closes. If that resolve is then retracted, and another closes the first and the last, the bug does not reopen. | None |
+| Wrong answer | [9801](../design/passed-calls.md#what-a-test-found) | By reading: a rebuild misses its own 201 if the one other holder was wiped before it spread, and a caller that leaves just after a passed claim is signed can get a second id. | None |
+| Wrong answer | 9802 | A keeper that was cut off still gave 202 for expired claims 80 s after the heal, where the others gave 410: [2 runs of 10, and 7 of at most 18 on 0.5.0](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md). The cause is unknown. | None |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
@@ -20,6 +24,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [1020](../bugs/1020-a-crash-and-a-new-address.md), [1302](../bugs/1302-killed-release-at-a-new-address.md) | A node that crashes and returns on a new machine at a new address, or is killed on 0.3.0 and upgraded in a new container, is never covered until `--moved`. Enough of them stop all reads. | [1020](../../test/open/1020-a-crash-and-a-new-address-leave-a-node-uncovered.py) |
 | Hang or refusal | [005](../bugs/005-a-node-that-stayed-behind.md) | A restarted node whose marking takes longer than the step and the grace is never ready. Two of its sightings had no known cause. | [005](../../test/open/long/005-starved-node-stays-a-cut-behind.py) |
 | Hang or refusal | [1303](../bugs/1303-disks-that-fill-together-stop-reads.md) | A node that falls over 64 MiB behind can still fill its disk and refuse reads. The margins were tuned on disks of at most 200 MiB. | [1303](../../test/open/long/1303-a-node-that-falls-far-behind-fills-its-disk.py) |
+| Hang or refusal | [9701](a-cut-of-160-million-claims.md) | In 1 GiB with 3,000 IOPS, marking 160 million claims delays live claims by 2 to 7 s. No such cut was seen to end. | None |
 | Hang or refusal | [1771](../bugs/1771-frequent-voids-held-up-every-drop.md) | Expiry stalls on busy cores or in a churning fleet: a cut outlasted a minute at 600,000 claims after the fix, and the horizon stood still through one round of replacements. | [1771](../../test/open/long/1771-a-cut-stalls-on-busy-cores.py) |
 | Hang or refusal | [K30](../bugs/K30-a-batch-has-no-time-limit.md) | A batch that has been let in has no time limit (174 s on one seed), and may be stored in part if its caller leaves. | [K30](../../test/open/K30-a-batch-is-stored-in-part-if-its-caller-leaves.py) |
 | Hang or refusal | [508](../bugs/508-long-split.md) | The brief's own ten-minute split took 138 s to heal on 1,000 nodes with a quarter of a core each, against 60. Before 0.3.0, 800 nodes with half a core took 57 s, and heals have since become slower. | [508](../../test/open/long/508-long-split.py) |
@@ -33,10 +38,10 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [K47b](../bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md) | A retry from before its node's refill gets 410, if the claim went with the disk and its agent has since said the opposite. | [K47b](../../test/open/K47b-a-retry-from-before-a-refill-is-refused.py) |
 | Hang or refusal | [K38b](../bugs/K38-a-drop-ends-an-export-or-a-list.md) | A drop between two pages ends a joined list, though every item of it is kept. | [K38b](../../test/open/K38b-a-drop-ends-a-joined-list.py) |
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
-| Hang or refusal | [7001](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md) | A chain of relays that crosses nodes, and waited through a split, is released one link at a time. 60 s after the heal, nine idle nodes held 6,142 of its 8,001 claims. | [7001](../../test/open/long/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
 | Hang or refusal | [9602](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | Of 20 attachments of 32 MiB at once on one node, 16 were refused. | None |
-| Other | [7003b](../design/saving-a-fold.md#what-is-left) | A finding with ten million runs takes minutes at its first read on a node, after some drops, and to resolve. Watches wait meanwhile. | None |
+| Other | [7003b](../design/saving-a-fold.md#what-is-left) | A finding with ten million runs takes 35 s at its first read on a node and after a drop thins it, and over a minute to resolve. Watches wait meanwhile. | None |
+| Other | [7003c](../design/reads-that-cost-what-they-return.md#what-is-left) | At 15 million claims, seven reads still take over a second cold. | None |
 | Other | [7004b](../design/sharing-a-chain.md#what-is-left) | A chain that gains a root with the same run at each link still costs its square. | None |
 | Other | [1013](../bugs/1013-watches-share-their-work.md) | 1,000 watchers on one core hardly recover from a burst: 30 s after an import of 40,000 claims they were still 26 s late. | [1013](../../test/open/long/1013-a-crowd-of-watches-stays-behind.py) |
 | Other | [K33](../bugs/K33-200-million-claims-were-never-run.md) | The brief's 200 million claims have never been run. At 160 million in the manual's 1 GiB, a node took 1,245 to 1,280 of 1,333 claims a second with its memory still rising, and no cut was tried. | None |
