@@ -40,6 +40,7 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
 | Hang or refusal | [9602](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | Of 20 attachments of 32 MiB at once on one node, 16 were refused. | None |
+| Hang or refusal | [9803](three-zones.md#causes-as-far-as-the-records-show) | After a zone of 312 nodes was wiped, coverage stayed low until its last machine had refilled. No node was ready in a split, and agreement took over 102 s. The rule was not found. | None |
 | Other | [7003b](../design/saving-a-fold.md#what-is-left) | A finding with ten million runs takes 35 s at its first read on a node and after a drop thins it, and over a minute to resolve. Watches wait meanwhile. | None |
 | Other | [7003c](../design/reads-that-cost-what-they-return.md#what-is-left) | At 15 million claims, seven reads still take over a second cold. | None |
 | Other | [7004b](../design/sharing-a-chain.md#what-is-left) | A chain that gains a root with the same run at each link still costs its square. | None |

@@ -28,7 +28,7 @@ The plan was to cut the power of half of the machines. All lost it, since that t
 - **One starved machine made the worst delays.** Its host withheld 52% of its cores. The first burst, of 3 s, left it 10,000 claims behind, the second 16,000, and it caught up only at 70 s.
   Later bursts put it back. At the kill it was 17,000 behind, so **the kill's figures are the peak's backlog**. The median claim counted in 73 ms while the tenth were dead.
 - **A cut in a burst still takes half of the lab out.** The burst was from 76 to 82 s, and nodes finished the cut at 90 s (90% by 97). At 84 s, 547 nodes on the other machines were not ready, and the median machine was 93% busy.
-  That cut dropped 22 to 25 claims. In profiles of 64 leaves from 50 to 100 s, **retention took 30% of the CPU**, and signatures 6%. Most of it was marking: `Marking.Follow` had 19%.
+  That cut dropped 22 to 25 claims. In profiles of 64 leaves from 50 to 100 s, **retention took 30% of the CPU**, and signatures 6%. Most of it was marking: `Marking.Follow` had 19%. Over all the profiles of that lab, two thirds of `Follow` was `workGroups`, which works out joined groups again; the checker's load makes one claim in fifty a link.
 - **The next cut was worse.** It dropped about 11,330 claims, which took a typical node 26 s and the slowest 83. Before that the median machine was 87 to 97% busy from 139 to 166 s, though the burst ended at 145, and once only 143 nodes were ready. That was probably its marking, but we have no profile of it.
 - **Publishes gave way, but reads were not spared.** Bursts got thousands of 429s, and nodes still fell under the 45% that a read needs. Bursts before any cut cost up to 36 nodes on the other machines their readiness.
 - **Against [the last run](where-the-time-goes.md)**, which had no policy, a claim cost about 90 µs and not 42, but that one was steady. In bursts, nodes took 63% of the cores, against 58. No lab ran the older code, so this does not show what the mesh's change did by itself.
