@@ -53,6 +53,8 @@ A second set, of 6 s each on a quiet host, was steadier. The aim was 0.8 of the 
 | CPU, µs | 201, 197, 205 | 172, 172, 162 |
 | 3 nodes at 200 a second: median 201, ms | 3.1, 3.2, 2.9 | 2.5, 2.6, 2.6 |
 
+With the rule as narrowed below, 8 nodes on eight loopback addresses and one disk gave medians of 3.4, 3.1 and 3.2 ms at 10f6710f, against 4.4, 4.4 and 4.9.
+
 ## Tests
 
 `TestASharedFlushLeavesTheNoteOnlyWhereItMay` counts the flushes in each case. `TestALogThatLosesItsEndInAPowerCutMakesNoMajority` cuts the power of a real file system just after a 201,

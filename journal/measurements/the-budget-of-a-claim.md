@@ -1,7 +1,22 @@
 # The budget of a claim
 
-The aim was 0.65 of 4fc47e43's CPU for a claim, live on 100 nodes and in a refill, and a refill twice as fast on eight cores. **All three are missed. A live claim costs what it did, and a refill on one core costs about an eighth more.**
+The aim was 0.65 of 4fc47e43's CPU for a claim, live on 100 nodes and in a refill, and a refill twice as fast on eight cores. **All three are missed. A live claim costs 1.04 to 1.15 times what it did, and a refill on one core about an eighth more.**
 Only [the wait for a 201](../design/one-flush-for-a-201.md) fell. This entry has the profiles, the floor, and the price of what is left.
+
+## Where it ended
+
+`bench/peers --nodes 100 --duration 15s --text mix --preload 60000`, with its bursts, on tmpfs and 32 EPYC cores that ran nothing else. Three runs of each, in turn, and no claim was missing.
+The manual's figures have five times the preload. No run was made with the other verifier.
+
+| | 4fc47e43 | 10f6710f | JetStream with our verifier |
+| --- | --- | --- | --- |
+| CPU a claim a node in all, µs | 43.9, 46.2, 47.0 | 50.4, 52.5, 48.8 | 55.7, 30.5, 29.6 |
+| During the traffic | 39.5, 41.2, 41.7 | 45.1, 46.7, 43.6 | 44.2, 25.4, 24.3 |
+| Worst node's p99, ms | 93, 104, 105 | 100, 213, 106 | 14,287, 2,195, 2,294 |
+| Median 201, ms | 4.2, 4.2, 4.6 | 5.2, 5.4, 4.8 | |
+| Disk, bytes a claim | 529, 512, 524 | 534, 530, 545 | 505, 505, 504 |
+
+That build has new indexes and new rules of the mesh too, and the rise was not traced to any one. The rest of this entry is of earlier builds.
 
 ## Where it goes
 
@@ -73,6 +88,7 @@ An earlier trial, whose code is lost, gave 0.98 to 1.02 for a short path through
 | One core | 72, 72, 72 | 63, 64, 66 |
 | Eight cores, twice in each run | 264 to 322 | 264 to 315 |
 
-**Our wrong guess** was the gate for bulk work, which is new since 4fc47e43. The table above clears it. In the profiles the tally and the merges grew most, which points to the lists that large findings now have. That is not shown.
+**We guessed wrong twice, and do not know the cause.** The first guess was the gate for bulk work, which the table above clears. The second was the lists that large findings now have, since the tally and the merges grew in the profiles.
+But 10f6710f took 16.2, 15.7 and 15.7 µs without those, and 16.4, 15.4 and 16.0 with them. A bisection on a quiet machine is the next step.
 
 Topic: Measuring speed
