@@ -36,14 +36,25 @@ func (c *Client) PutArtifact(ctx context.Context, data []byte) (kept Artifact, e
 	return kept, err
 }
 
+// errBrokenOff is the failure of one file: the node has answered, and passes on what its store sends.
+var errBrokenOff = errors.New("its download from the store of artifacts broke off")
+
 // Artifact reads a file from the lab's store. If that is not the file that the hash names, the error is ErrBadAttachment.
 func (c *Client) Artifact(ctx context.Context, sha256 string) (data []byte, err error) {
 	err = c.retry(ctx, func(c *Client) error {
 		req, err := c.request(ctx, http.MethodGet, artifactPath(sha256), nil, nil)
-		if err == nil {
-			data, err = c.replyTo(req)
+		if err != nil {
+			return err
 		}
-		return err
+		resp, err := c.send(req)
+		if err != nil {
+			return err
+		}
+		defer discard(resp)
+		if data, err = io.ReadAll(resp.Body); err != nil {
+			return unreachable{fmt.Errorf("%w: %w", errBrokenOff, err)}
+		}
+		return nil
 	})
 	if err == nil && hashOf(data) != strings.ToLower(sha256) {
 		return nil, fmt.Errorf("it was altered in the store of artifacts: %w", ErrBadAttachment)
@@ -58,25 +69,19 @@ type unfetched struct{ error }
 
 func (u unfetched) Unwrap() []error { return []error{u.error, ErrBadAttachment} }
 
-// An opener reads the files of evidence. Once the store has failed it asks no more, since each try takes the whole time for retries.
-type opener struct {
-	*Client
-	failure error
-}
+// An opener reads the files of evidence. Once the store has used up the time for retries, each further file gets one attempt.
+type opener struct{ *Client }
 
 func (o *opener) open(ctx context.Context, claim string, e Evidence) (Attachment, error) {
 	name, stored := strings.CutPrefix(e.URI, artifactStart)
 	if !stored {
 		return attachmentIn(claim, e)
 	}
-	var data []byte
-	err := o.failure
-	if err == nil {
-		data, err = o.Artifact(ctx, e.SHA256)
-	}
-	if _, refused := errors.AsType[*Problem](err); refused {
-		if TypeOf(err) != ProblemNotFound {
-			o.failure = err
+	data, err := o.Artifact(ctx, e.SHA256)
+	answered := StatusCode(err) != 0 || errors.Is(err, errBrokenOff)
+	if answered && ctx.Err() == nil {
+		if Temporary(err) {
+			o.Client = o.With(RetryFor(0))
 		}
 		err = unfetched{err}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -60,5 +62,15 @@ func TestSaveReplacesNothingAndFollowsNoLink(t *testing.T) {
 func TestASafeNameHasNoInvisibleLetter(t *testing.T) {
 	if got := safeName("é\u115f\u1160\u3164\uffa0-1"); got != "é____-1" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAProxyThatRefusesALargeFileIsNamed(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<html>", http.StatusRequestEntityTooLarge)
+	}))
+	defer proxy.Close()
+	if _, err := New(proxy.URL, "token").PutArtifact(t.Context(), []byte("input")); err == nil || !strings.Contains(err.Error(), "proxy") {
+		t.Errorf("the error is %v", err)
 	}
 }

@@ -68,6 +68,9 @@ func problemOf(resp *http.Response) error {
 		return unreachable{err}
 	} else if err != nil || p.Detail == "" {
 		p.Detail = "the reply is not from an echomem node"
+		if resp.StatusCode == http.StatusRequestEntityTooLarge {
+			p.Detail = "a proxy before the node takes no request of this size; its operator can raise the limit, such as nginx's client_max_body_size"
+		}
 	}
 	p.Status, p.Title, p.View = resp.StatusCode, http.StatusText(resp.StatusCode), viewOf(resp.Header)
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {

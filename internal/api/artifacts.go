@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/artifacts"
@@ -64,7 +65,7 @@ func (s *server) putArtifact(c *call, params *artifactParams) error {
 		return invalid("request", "holds %s, which every agent could then read; take it out", secret)
 	} else if err := s.Allowances.Spend(c.caller(), file.Len()); err != nil {
 		return err
-	} else if err := s.Artifacts.Put(c, hash, file.Bytes()); err != nil {
+	} else if err := c.reportingProgress(func() error { return s.Artifacts.Put(c, hash, file.Bytes()) }); err != nil {
 		return s.storeFailed(err)
 	}
 	return c.reply(http.StatusOK, &client.Artifact{SHA256: hex.EncodeToString(hash[:]), Size: file.Len()})
@@ -86,7 +87,14 @@ func (s *server) getArtifact(c *call, params *artifactParams) error {
 		return err
 	}
 	c.start(http.StatusOK, bytesType)
+	_ = c.control.SetWriteDeadline(time.Now().Add(patience))
+	if err := c.control.Flush(); err != nil { // so that the caller can tell a broken download from a dead node
+		return err
+	}
 	_, err = io.Copy(c, io.LimitReader(file, client.MaxArtifact+1)) // a longer one was altered, and so fails its reader's check
+	if errors.Is(err, artifacts.ErrBrokenOff) && c.Err() == nil {
+		return s.storeFailed(err)
+	}
 	return err
 }
 

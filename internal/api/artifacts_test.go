@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/artifacts"
@@ -38,7 +40,7 @@ func TestAnArtifactNeedsAStoreAndItsOwnHash(t *testing.T) {
 	equal(t, "bytes spent", spent, 5)
 }
 
-func TestAStoreThatIsDownHidesNoSmallFileAndIsAskedOnce(t *testing.T) {
+func TestAStoreThatIsDownHidesNoSmallFile(t *testing.T) {
 	n, broken, request := newTestNode(t), new(brokenStore), observe("s", "v")
 	n.server.Artifacts = must(artifacts.At(t.TempDir(), ""))
 	for _, size := range []int{7000, 8000, 10} {
@@ -52,7 +54,46 @@ func TestAStoreThatIsDownHidesNoSmallFileAndIsAskedOnce(t *testing.T) {
 			bad++
 		}
 	}
-	equal(t, "errors, bytes and reads", [3]int{bad, bytes, int(broken.reads.Load())}, [3]int{2, 10, 1})
+	equal(t, "errors, bytes and reads", [3]int{bad, bytes, int(broken.reads.Load())}, [3]int{2, 10, 2})
 	_, err := impatient.Attach(t.Context(), "input", strings.NewReader(strings.Repeat("x", 7000)))
 	equal(t, "attaching", client.TypeOf(err), client.ProblemUnavailable)
+}
+
+// patchyStore refuses the files of one size, and breaks off those of another.
+type patchyStore struct {
+	artifacts.Store
+	refusals atomic.Int32
+}
+
+const refusedSize, brokenSize = 7000, 8000
+
+func (s *patchyStore) Get(ctx context.Context, hash artifacts.Hash) (io.ReadCloser, error) {
+	file := must(s.Store.Get(ctx, hash))
+	defer func() { _ = file.Close() }()
+	data := string(must(io.ReadAll(file)))
+	switch len(data) {
+	case refusedSize:
+		s.refusals.Add(1)
+		return nil, io.ErrClosedPipe
+	case brokenSize:
+		return io.NopCloser(io.MultiReader(strings.NewReader(data[:100]), iotest.ErrReader(io.ErrUnexpectedEOF))), nil
+	}
+	return io.NopCloser(strings.NewReader(data)), nil
+}
+
+func TestAFileThatTheStoreFailsToGiveCostsNoOther(t *testing.T) {
+	n, request := newTestNode(t), observe("s", "v")
+	patchy := &patchyStore{Store: must(artifacts.At(t.TempDir(), ""))}
+	n.server.Artifacts = patchy
+	for i, size := range []int{brokenSize, refusedSize, 9000, refusedSize, 10} {
+		request.Evidence = append(request.Evidence, must(n.ann.Attach(t.Context(), "input", strings.NewReader(strings.Repeat("abcde"[i:i+1], size)))))
+	}
+	bad, bytes := 0, 0
+	for a, err := range n.bob.With(client.RetryFor(1500*time.Millisecond)).Attachments(t.Context(), n.publish(n.ann, request).ID) {
+		if bytes += len(a.Data); errors.Is(err, client.ErrBadAttachment) {
+			bad++
+		}
+	}
+	equal(t, "errors and bytes", [2]int{bad, bytes}, [2]int{3, 9010})
+	equal(t, "attempts, once the time for retries was spent", patchy.refusals.Load(), 2)
 }

@@ -28,3 +28,17 @@ func (c *call) reportProgress(now time.Time) {
 	_ = c.control.SetWriteDeadline(now.Add(patience))
 	c.writer.WriteHeader(http.StatusContinue)
 }
+
+// reportingProgress goes on reporting while work passes on a body that has arrived.
+func (c *call) reportingProgress(work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case err := <-done:
+			return err
+		case now := <-tick:
+			c.reportProgress(now)
+		}
+	}
+}

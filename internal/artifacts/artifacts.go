@@ -16,9 +16,9 @@ import (
 // Hash names a file.
 type Hash = [sha256.Size]byte
 
-// Store is a folder or an HTTP server. It is safe for concurrent use.
+// Store is a folder or an HTTP server. It is safe for concurrent use. A call fails when the store falls silent, and has no other limit.
 type Store interface {
-	// Put replaces any file of that hash, so it mends one that was altered.
+	// Put returns nil once the store has given the file back whole. It mends one that was altered, and harms none that is whole.
 	Put(ctx context.Context, hash Hash, data []byte) error
 	// Get returns ErrMissing if there is no such file.
 	Get(ctx context.Context, hash Hash) (io.ReadCloser, error)
@@ -33,13 +33,13 @@ func At(place, dir string) (Store, error) {
 	case place == "":
 		return nil, nil
 	case filepath.IsAbs(place):
-		return folder(place), nil
+		return checked(folder(place)), nil
 	case !strings.Contains(place, "://"):
-		return folder(filepath.Join(dir, place)), nil
+		return checked(folder(filepath.Join(dir, place))), nil
 	}
 	address, err := url.Parse(place)
 	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" {
 		return nil, errors.New("artifacts must be a folder's path, or an address such as https://files.example/echomem") // it may hold a password
 	}
-	return server{address}, nil
+	return checked(server{address}), nil
 }

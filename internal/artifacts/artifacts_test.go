@@ -53,13 +53,13 @@ func fileServer(t *testing.T) (host string) {
 	return s.Listener.Addr().String()
 }
 
-func TestAStoreGivesBackTheLastThatWasPut(t *testing.T) {
+func TestAPutMendsAnAlteredFile(t *testing.T) {
 	for _, place := range []string{".", t.TempDir(), "http://lab:secret@" + fileServer(t) + "/files/"} {
 		s := at(t, place, t.TempDir())
 		if _, err := s.Get(t.Context(), hash); !errors.Is(err, ErrMissing) {
 			t.Errorf("%s at first gives %v", place, err)
 		}
-		must(t, s.Put(t.Context(), hash, []byte("altered")))
+		must(t, s.(*store).write(t.Context(), hex.EncodeToString(hash[:]), []byte("altered"), func() {}))
 		must(t, s.Put(t.Context(), hash, []byte("input")))
 		file, err := s.Get(t.Context(), hash)
 		must(t, err)

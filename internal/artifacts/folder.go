@@ -3,18 +3,22 @@ package artifacts
 import (
 	"context"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"syscall"
 )
 
 // A folder is never made here: a share that is not mounted must not pass for an empty one.
 type folder string
 
-// Put returns once the file is flushed. Several nodes may write one at the same time.
-func (f folder) Put(_ context.Context, hash Hash, data []byte) error {
+// piece is how much is flushed at once, so that a slow share is seen to move.
+const piece = 1 << 20
+
+// write returns once the file is flushed. Several nodes may write one at the same time, since each replaces it whole.
+func (f folder) write(_ context.Context, name string, data []byte, moved func()) error {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
 		return err
@@ -25,9 +29,9 @@ func (f folder) Put(_ context.Context, hash Hash, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = root.Rename(temporary, hex.EncodeToString(hash[:]))
+	_ = file.Chmod(0o644) // whatever the umask, since other nodes may be other users; some shares have no modes
+	if err = errors.Join(writeFlushed(file, data, moved), file.Close()); err == nil {
+		err = root.Rename(temporary, name)
 	}
 	if err != nil {
 		_ = root.Remove(temporary)
@@ -37,17 +41,39 @@ func (f folder) Put(_ context.Context, hash Hash, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(unlessUnsupported(dir.Sync()), dir.Close())
 }
 
-// Get follows no link out of the folder, or whoever can write there could have a node give out its keys.
-func (f folder) Get(_ context.Context, hash Hash) (io.ReadCloser, error) {
+func writeFlushed(file *os.File, data []byte, moved func()) error {
+	for part := range slices.Chunk(data, piece) {
+		if _, err := file.Write(part); err != nil {
+			return err
+		} else if err := file.Sync(); err != nil {
+			return err
+		}
+		moved()
+	}
+	return nil
+}
+
+// unlessUnsupported drops the error of a share that has no flush for folders.
+func unlessUnsupported(err error) error {
+	if errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// mayReplace lets a node replace a file that another has left unreadable.
+func (folder) mayReplace(unread error) bool { return errors.Is(unread, fs.ErrPermission) }
+
+// open follows no link out of the folder, or whoever can write there could have a node give out its keys.
+func (f folder) open(_ context.Context, name string) (io.ReadCloser, error) {
 	root, err := os.OpenRoot(string(f))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = root.Close() }()
-	name := hex.EncodeToString(hash[:])
 	if info, err := root.Lstat(name); errors.Is(err, fs.ErrNotExist) || err == nil && !info.Mode().IsRegular() {
 		return nil, ErrMissing
 	}

@@ -5,7 +5,6 @@ import os
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
-from http import HTTPStatus
 from itertools import compress, count
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
@@ -33,7 +32,7 @@ from .models import (
 )
 from .pages import Pages
 from .stream import Stream
-from .transport import Query, Transport, problem_of
+from .transport import BrokenOff, Query, Transport, problem_of
 
 T = TypeVar("T")
 
@@ -272,14 +271,10 @@ class Client:
         """
         paths: dict[str, Path] = {}
         bad: list[str] = []
-        failures: list[Problem] = []
+        retries = True  # until the store has used up the time for them
 
         def read(sha256: str) -> bytes:
-            if (
-                failures and failures[-1].status != HTTPStatus.NOT_FOUND
-            ):  # each try takes the time for retries
-                raise failures[-1]
-            return self._transport.transfer(_ARTIFACTS + quote(sha256, safe=""))
+            return self._transport.transfer(_ARTIFACTS + quote(sha256, safe=""), retries=retries)
 
         def wanted(evidence: Evidence) -> bool:
             return is_attachment(evidence) and evidence.sha256 not in paths
@@ -291,9 +286,10 @@ class Client:
                         paths[attachment.sha256] = attachment.save(Path(out))
                     else:
                         bad.append(f"an attachment of claim {carrier.id} does not match its hash")
-                except Problem as problem:
-                    failures.append(problem)
-                    bad.append(f"an attachment of claim {carrier.id} cannot be read: {problem}")
+                except (Problem, BrokenOff) as failure:
+                    if isinstance(failure, BrokenOff) or failure.temporary:
+                        retries = False
+                    bad.append(f"an attachment of claim {carrier.id} cannot be read: {failure}")
         if bad:
             error = BadAttachment(bad[0])
             error.paths = list(paths.values())

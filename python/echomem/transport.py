@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
 from email.utils import mktime_tz, parsedate_tz
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from io import BytesIO
 from typing import Any, TypeVar
@@ -25,6 +26,14 @@ LONGEST_BACKOFF = 2.0
 # A node answers within seconds, and a stream has a heartbeat every 15.
 SILENCE_LIMIT = 45.0
 NOT_A_NODE = "the reply is not from an echomem node"
+TOO_LARGE_FOR_PROXY = (
+    "a proxy before the node takes no request of this size; "
+    "its operator can raise the limit, such as nginx's client_max_body_size"
+)
+
+
+class BrokenOff(Unreachable):
+    """The node began to send a file, and did not end. It passes on what its store sends."""
 
 
 class Transport:
@@ -90,17 +99,25 @@ class Transport:
         body = None if value is None else json.dumps(value, allow_nan=False).encode()
         return self.retry(lambda limit: self.attempt(limit, path, query, body))
 
-    def transfer(self, path: str, body: bytes | None = None) -> bytes:
+    def transfer(self, path: str, body: bytes | None = None, *, retries: bool = True) -> bytes:
         """Send or read a file."""
+        answered = False
 
         def attempt(limit: float) -> bytes:
+            nonlocal answered
+            answered = False
             with closing(self.connection()) as connection:
                 connection.timeout = limit
-                return _body_of(
-                    self.send(connection, path, {}, body, {"Content-Type": "application/octet-stream"})
-                )
+                response = self.send(connection, path, {}, body, {"Content-Type": "application/octet-stream"})
+                answered = True
+                return _body_of(response)
 
-        return self.retry(attempt)
+        try:
+            return self.retry(attempt, retry_for=None if retries else 0)
+        except Unreachable as error:
+            if answered and body is None:
+                raise BrokenOff("its download from the store of artifacts broke off") from error
+            raise
 
     def attempt(self, limit: float, path: str, query: Query, body: bytes | None = None) -> Any:
         """Make a JSON call once. The node has `limit` seconds of silence before its reply."""
@@ -128,7 +145,12 @@ class Transport:
                 raise IncompleteRead(reply) from error  # a proxy may take a node's death for the reply's end
             raise EchomemError(f"{self._url.netloc}: {NOT_A_NODE}") from error
 
-    def retry(self, attempt: Callable[[float], T], pause: Callable[[float], None] | None = None) -> T:
+    def retry(
+        self,
+        attempt: Callable[[float], T],
+        pause: Callable[[float], None] | None = None,
+        retry_for: float | None = None,
+    ) -> T:
         """Repeat `attempt` until it succeeds, fails for good, or the time for retries is spent.
 
         It is given the seconds in which the node must start its answer. After a time-out that is only the
@@ -150,7 +172,7 @@ class Transport:
                 failure, wait = Unreachable(f"no answer from {self._url.netloc}: {error}"), backoff
                 timed_out = isinstance(error, TimeoutError)
             wait *= random.uniform(1, 1.25)  # so that clients refused together do not return together
-            deadline = deadline or time.monotonic() + self.retry_for
+            deadline = deadline or time.monotonic() + (self.retry_for if retry_for is None else retry_for)
             if time.monotonic() + wait > deadline:
                 raise failure
             (pause or time.sleep)(wait)
@@ -193,6 +215,8 @@ def _problem_in(response: HTTPResponse) -> Problem:
         document = {"detail": f"nothing was done: the address redirects to {moved}"}
     elif response.headers.get_content_type() == "application/problem+json":
         document = json.loads(_body_of(response))
+    elif response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+        document = {"detail": TOO_LARGE_FOR_PROXY}
     try:
         return problem_of(
             {**_coverage(response), **document, "status": response.status}, _retry_after(response)
@@ -202,8 +226,9 @@ def _problem_in(response: HTTPResponse) -> Problem:
 
 
 def _body_of(response: HTTPResponse) -> bytes:
-    """Read a node's reply, which is never empty. http.client takes one cut in its headers for whole."""
-    if (body := response.read()) or response.status == 204 or response.getheader("Content-Length") == "0":
+    """Read a node's reply. http.client takes one cut in its headers for whole, and empty."""
+    delimited = response.chunked or response.status == 204 or response.getheader("Content-Length") == "0"
+    if (body := response.read()) or delimited:
         return body
     raise IncompleteRead(body)
 

@@ -1,5 +1,6 @@
 """Retries and resumption, against a server that follows a script."""
 
+import hashlib
 import json
 import os
 import socket
@@ -13,7 +14,7 @@ from http.client import HTTPResponse
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from unittest.mock import patch
 
-from echomem import Client, EchomemError, Evidence, Problem, Request, Status, Unreachable
+from echomem import BadAttachment, Client, EchomemError, Evidence, Problem, Request, Status, Unreachable
 
 LOCAL = b"""{"id":"i","status":"local","kind":"observe","agent":"a","at":"2027-01-05T12:00:00.1Z",
 "parents":[],"derived_from":[],"subject":"s","verdict":"v","body":"","evidence":[],"from_a_newer_node":1}"""
@@ -66,6 +67,20 @@ class Scripted(unittest.TestCase):
         self.assertIsNone(claim.count)
         self.assertEqual(self.seen, [self.seen[0]] * 4)
         self.assertIn(b'"default_at": "2', self.seen[0][2])
+
+    def test_a_file_that_the_store_fails_to_give_costs_no_other(self) -> None:
+        sha256 = hashlib.sha256(b"input").hexdigest()
+        files = [{"uri": "artifact:input;size=5", "sha256": name} for name in ("a", "b", sha256)]
+        claim = json.dumps(json.loads(LOCAL) | {"evidence": files}).encode()
+        broken = (200, b"in", ("Content-Length", "5"))
+        client = self.client((200, claim), broken, (503, b""), (200, b"input"), retry_for=0)
+        with tempfile.TemporaryDirectory() as out, self.assertRaisesRegex(BadAttachment, "broke") as raised:
+            client.fetch("a-claim", out)
+        self.assertEqual([path.name for path in raised.exception.paths], ["input"])
+
+    def test_a_proxy_that_refuses_a_large_file_is_named(self) -> None:
+        with self.assertRaisesRegex(Problem, "proxy"):
+            self.client((413, b"<html>")).attach("core", bytes(7000))
 
     def test_a_batch_that_is_too_large_for_a_proxy_is_halved(self):
         large, one = (413, b"<html>"), (200, b'{"results":[%b]}' % LOCAL)
