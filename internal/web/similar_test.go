@@ -17,3 +17,20 @@ func TestThePageSuggestsLikeCrashesAndSearchesBodies(t *testing.T) {
 	b.visit("#/?q=dangling")
 	b.expect(".matches [data-label=Subject]", "analysis")
 }
+
+func TestWordsOfABodyAreNotShownAgainAsAReason(t *testing.T) {
+	n := startNode(t)
+	const freed = " a.c:1\nfreed by thread T0\n#0 in hunter2 b.c:2"
+	n.observe(1, "p double-free one", "reported", "#0 in one"+freed)
+	n.observe(2, "p double-free two", "reported", "#0 in two"+freed)
+	n.flush()
+	proxy, p := behindPath(n)
+	b := signedIn(t, proxy)
+	b.visit(findingAddress("p double-free one", "reported"))
+	b.await(".matches", "hunter2")
+	b.visit("#/agents")
+	p.down.Store(true)
+	b.back()
+	b.await(".matches", "p double-free two")
+	b.expectNowhere("hunter2")
+}

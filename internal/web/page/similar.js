@@ -2,6 +2,7 @@
 
 import { html } from "./dom.js";
 import { mark, number, quoted, resolvedMark, route, section, statement, table } from "./parts.js";
+import { withholdable } from "./withholding.js";
 
 /** @import { Reading } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -23,7 +24,7 @@ const list = (title, note, matches) =>
           [(Math.floor(m.score * 100) / 100).toFixed(2), m.score >= sure && mark("sure")],
           html("a", { href: route("finding", { id: m.id }) }, quoted(m.subject, 160)),
           [statement(m), resolvedMark(m)],
-          quoted(m.why, 160),
+          html("span", withholdable, quoted(m.why, 160)),
           number(m.joined_count),
         ],
       })),
