@@ -42,6 +42,9 @@ func newNextCommand() *cobra.Command {
 		case query.Patience == 0: // which the client would take for the default
 			query.Patience = time.Nanosecond
 		}
+		if !flags.Changed("give-up") { // a node of release 0.5.0 would refuse it
+			query.GiveUp = 0
+		}
 		return refuseEmptyFilters(cmd, args)
 	}
 	return withReadSession(cmd, func(s *session, _ []string) error {

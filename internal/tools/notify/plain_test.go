@@ -33,3 +33,23 @@ func TestAWatchWithNoFileWaitsAsLongAsItIsTold(t *testing.T) {
 		}
 	})
 }
+
+// formerNode is of release 0.5.0, which refuses a parameter that it does not know.
+type formerNode struct{}
+
+func (formerNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	status, body := http.StatusOK, "id: 0\n\nid: 1\ndata: {\"id\":\"a\"}\n\n"
+	if r.URL.Query().Has("rivals") {
+		status, body = http.StatusUnprocessableEntity, `{"type":"urn:echomem:invalid","detail":"rivals: is unknown","field":"rivals"}`
+	}
+	return &http.Response{StatusCode: status, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: io.NopCloser(strings.NewReader(body))}, nil
+}
+
+func TestAWatchWithNoFileDoesWithoutRivalsOnAFormerNode(t *testing.T) {
+	var told string
+	p := Pager{Node: client.New("http://node", "", client.HTTPClient(&http.Client{Transport: formerNode{}})), Limit: 1}
+	p.Deliver = func(r Report) error { told = r.ID; return nil }
+	if err := p.RunPlain(t.Context(), "", func() {}); err != nil || told != "a" {
+		t.Errorf("it told of %q, and ended with %v", told, err)
+	}
+}
