@@ -57,7 +57,7 @@ func TestALabBelowTheFloorIsUpgradedOnlyAsAWhole(t *testing.T) {
 	t.Parallel()
 	for name, releases := range map[string][2]string{
 		"0.3.0": {lab.Level2Release, lab.Level2Release}, "0.4.0": {lab.Level3Release, lab.Level3Release},
-		"0.5.0, not finalized": {lab.Level3Release, lab.LastRelease},
+		"0.5.0, not finalized": {lab.Level3Release, lab.Level4Release},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,7 +95,7 @@ func TestALabBelowTheFloorIsUpgradedOnlyAsAWhole(t *testing.T) {
 // Its own records say level 3, but its peers' do not.
 func TestANodeThatMissedTheFinalizeStartsBesideTheLastRelease(t *testing.T) {
 	t.Parallel()
-	l, finding := labBelowTheFloor(t, lab.Level3Release, lab.LastRelease)
+	l, finding := labBelowTheFloor(t, lab.Level3Release, lab.Level4Release)
 	awaitOneReleaseOnTheRoster(t, l)
 	l.Stop(2)
 	l.Finalize(0)

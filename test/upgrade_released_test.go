@@ -22,14 +22,23 @@ func TestALabOfTheLastReleaseRollsToThisOne(t *testing.T) {
 	lengthy.Test(t)
 	parallelUnlessLong(t)
 	lab.Isolate(t, func() {
-		rollingUpgrade(t, sized(6, 24), lab.ReleasedBinary(t), lab.Binary(t), 4, level(t), func(*roller) {})
+		rollingUpgrade(t, sized(6, 24), lab.BinaryOf(t, lab.Level5Release), lab.Binary(t), 5, level(t), func(*roller) {})
+	})
+}
+
+func TestALabAtTheFloorRollsToThisRelease(t *testing.T) {
+	lengthy.Test(t)
+	parallelUnlessLong(t)
+	lab.Isolate(t, func() {
+		rollingUpgrade(t, sized(6, 24), lab.BinaryOf(t, lab.Level4Release), lab.Binary(t), 4, level(t), func(*roller) {})
 	})
 }
 
 // A change of program may rebuild the index.
 func TestACollectedNodeKeepsItsTrustAndItsStreamsThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	t.Run("from the last release, and back", func(t *testing.T) { upgradeCollected(t, lab.LastRelease, "72h", "24h") })
+	t.Run("from 0.6.0, and back", func(t *testing.T) { upgradeCollected(t, lab.Level5Release, "72h", "24h") })
+	t.Run("from 0.5.0, and back", func(t *testing.T) { upgradeCollected(t, lab.Level4Release, "72h", "24h") })
 	t.Run("from before the manifest", func(t *testing.T) { upgradeCollected(t, lab.Level2Release, "72h") })
 }
 

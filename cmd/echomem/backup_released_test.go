@@ -15,7 +15,7 @@ import (
 
 // eachRecordedBackup runs a test on each folder that record-release.sh made.
 func eachRecordedBackup(t *testing.T, test func(t *testing.T, recording string)) {
-	for _, commit := range []string{"de97a1f", "4fc47e43"} {
+	for _, commit := range []string{"de97a1f", "4fc47e43", "5da41bdf"} {
 		t.Run(commit, func(t *testing.T) { test(t, "../../internal/tools/backup/testdata/"+commit) })
 	}
 }

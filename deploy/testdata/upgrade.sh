@@ -67,7 +67,7 @@ before_upgrade_2() {
 }
 
 after_upgrade() {
-	everywhere 5 level
+	everywhere 6 level
 	check_released
 
 	# The released clients work, in a finding that has each new field and kind.

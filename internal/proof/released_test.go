@@ -11,7 +11,7 @@ import (
 var recorded embed.FS
 
 func TestAReleasesProofVerifies(t *testing.T) {
-	for _, name := range []string{"level-3", "level-4"} {
+	for _, name := range []string{"level-3", "level-4", "level-5"} {
 		t.Run(name, func(t *testing.T) {
 			read := func(extension string) []byte {
 				content, err := recorded.ReadFile("testdata/" + name + extension)

@@ -11,17 +11,18 @@ import (
 	"tallowreach.example/echomem/test/lengthy"
 )
 
-// These are the commits of releases. This one opens the folders of all three, but links only with the last, and can go back only to that.
+// These are the commits of releases. This one opens the folders of all, but links only with the last two, and can go back only to those.
 const (
 	Level2Release = "1a5a7f9"
 	Level3Release = "de97a1f"
-	LastRelease   = "4fc47e43"
+	Level4Release = "4fc47e43"
+	Level5Release = "5da41bdf"
 )
 
-// ReleasedBinary is BinaryOf the last release.
+// ReleasedBinary is BinaryOf the oldest release that links with this one.
 func ReleasedBinary(t testing.TB) string {
 	t.Helper()
-	return BinaryOf(t, LastRelease)
+	return BinaryOf(t, Level4Release)
 }
 
 // BinaryOf builds a release from git's history, once for all tests and runs: the user's cache folder keeps it. That makes the test a lengthy one.

@@ -30,12 +30,21 @@ for i in 1 2 3; do
 	say 1 "{$bug, method: \"codeql\"}" >/dev/null
 	say 2 "{kind: \"derive\", subject: \"conclusion $i\", verdict: \"exploitable\", parents: [\"$seen\"]}" >/dev/null
 done
-say 2 "{kind: \"resolve\", parents: [\"$seen\"]}" >/dev/null
+say 2 "{kind: \"resolve\", parents: [\"$seen\"], at: \"$(date -u +%FT%T.%6NZ)\"}" >/dev/null
 for agent in 0 1; do say $agent '{kind: "observe", subject: "bug 1", same_as: "bug 2"}' >/dev/null; done
 say 1 "{kind: \"relay\", parents: [\"$(printf '%016x-%064d' "$(date +%s%6N)" 7)\"]}" >/dev/null
 
 # From level 4 these are blocks of version 7, which record their line.
-jq -nc 'range(2) | {kind: "observe", subject: "imported", verdict: "crashes", body: "line \(.)"}' | "$program" import - >/dev/null
+jq -nc 'range(2) | {kind: "observe", subject: "imported", verdict: "crashes", body: "line \(.)"}' | ECHOMEM_IMPORT_AS=mine "$program" import - >/dev/null
+
+# From level 5 there are copies, attachments and voids by name, and the resolve above is of version 8.
+if (($(call 0 /v1/status | jq .feature_level) >= 5)); then
+	say 2 '{kind: "observe", subject: "bug 1", verdict: "crashes", run: "job 1", copy: true}' >/dev/null
+	"$program" observe attached crashes --attach "$out/expired" >/dev/null
+	sound=$(say 1 '{kind: "observe", subject: "before the void", verdict: "crashes"}')
+	say 1 '{kind: "observe", subject: "misdated", verdict: "crashes", at: "2026-06-01T00:00:00Z"}' >/dev/null
+	"$program" void agent n0000-a1 --after "$sound" --authority "$out/lab/authority.key" >/dev/null
+fi
 
 # These are enough for a dictionary.
 jq -n '{claims: [range(150) | {kind: "observe", subject: "filler", verdict: "crashes", body: ("report \(.)" + " of a long trace" * 150)}]}' |

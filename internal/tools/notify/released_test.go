@@ -16,9 +16,13 @@ var releasedState []byte
 //go:embed testdata/level-4.state
 var level4State []byte
 
+//go:embed testdata/level-5.state
+var level5State []byte
+
 func TestAReleasesStateOpensWhole(t *testing.T) {
 	t.Run("level 3", func(t *testing.T) { opensWhole(t, releasedState) })
 	t.Run("level 4", func(t *testing.T) { opensWhole(t, level4State) })
+	t.Run("level 5", func(t *testing.T) { opensWhole(t, level5State) })
 }
 
 func opensWhole(t *testing.T, content []byte) {
