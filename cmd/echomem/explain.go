@@ -177,7 +177,7 @@ const quoteLength = 400
 
 func (s *session) printWitness(label string, w client.Testimony, f client.Finding) {
 	s.print("\n%s: %s at %s%s", label, w.Origin, timeText(w.At),
-		marks(mark(w.Kind == client.Derive, "its own conclusion"), mark(w.Retracted, "withdrawn")))
+		marks(mark(w.Kind == client.Derive, "its own conclusion"), mark(w.Retracted, "withdrawn"), mark(w.Copied, "a copy, which does not count")))
 	table := terminal.Table{Indent: "  "}
 	table.Field("claim", w.ID)
 	if w.SameAs != "" {

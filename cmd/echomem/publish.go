@@ -146,9 +146,13 @@ func (p *publishFlags) publish(s *session) error {
 			strings.Join(problem.Missing, "\n")), exitNotHeld}
 	case err != nil:
 		return err
+	case published.Kind == client.Resolve && published.Retracted:
+		return errResolveWithdrawn
 	}
 	return s.answerClaim(published, false)
 }
+
+var errResolveWithdrawn = errors.New("this very resolve was made before, and has been withdrawn, so it closes nothing; to resolve again, give another --body")
 
 func readBody(path string) (string, error) {
 	file, err := openInput(path)

@@ -18,7 +18,7 @@ func resolveSubject(s *session, flags *publishFlags, subject string) error {
 	if err != nil {
 		return err
 	} else if len(findings) == 0 {
-		return codedError{fmt.Errorf("no verdict on %q has a witness; `echomem findings --search` finds a subject by its words", subject), exitNotHeld}
+		return codedError{fmt.Errorf("no verdict on %q has a witness or a copy; `echomem findings --search` finds a subject by its words", subject), exitNotHeld}
 	}
 	var results []client.Result
 	for part := range slices.Chunk(findings, client.MaxBatch) {
@@ -42,10 +42,10 @@ func verdictsOn(s *session, subject string) (findings []client.Finding, err erro
 		return nil, err
 	}
 	for _, subject := range group.Subjects {
-		for f, err := range s.node.AllFindings(s.ctx, client.FindingQuery{Subject: subject, MinCount: 1}) {
+		for f, err := range s.node.AllFindings(s.ctx, client.FindingQuery{Subject: subject}) {
 			if err != nil {
 				return nil, err
-			} else if f.Verdict != "" {
+			} else if f.Verdict != "" && f.Count+f.Copies > 0 {
 				findings = append(findings, f)
 			}
 		}
@@ -53,7 +53,7 @@ func verdictsOn(s *session, subject string) (findings []client.Finding, err erro
 	return findings, nil
 }
 
-// answerResolves prints the result for each finding, and fails if any was refused.
+// answerResolves prints the result for each finding, and fails if any was refused, or only repeats one that is withdrawn.
 func (s *session) answerResolves(findings []client.Finding, results []client.Result) error {
 	view := s.view()
 	err := s.answer(struct {
@@ -67,8 +67,26 @@ func (s *session) answerResolves(findings []client.Finding, results []client.Res
 		}
 		table.Print(s.out)
 	})
-	if i := slices.IndexFunc(results, func(r client.Result) bool { return r.Error != nil }); i >= 0 {
-		return fmt.Errorf("%q is not resolved: %w", findings[i].Verdict, results[i].Error)
+	for i, r := range results {
+		if r.Error != nil {
+			return fmt.Errorf("%q is not resolved: %w", findings[i].Verdict, r.Error)
+		} else if r.Retracted {
+			return fmt.Errorf("%q is not resolved: %w", findings[i].Verdict, errResolveWithdrawn)
+		}
 	}
+	s.noteStillOpen(findings)
 	return err
+}
+
+// noteStillOpen names the findings that have sightings which their resolves did not close.
+func (s *session) noteStillOpen(findings []client.Finding) {
+	for _, f := range findings {
+		now, err := s.node.With(client.RetryFor(0)).FindingNumbers(s.ctx, f.ID)
+		if err != nil {
+			s.note("warning: the node cannot tell whether the bug is still open: %v", err)
+			return
+		} else if now.OpenCount > 0 {
+			s.note("warning: %q on %q is still open, with an open count of %d.", f.Verdict, f.Subject, now.OpenCount)
+		}
+	}
 }
