@@ -73,7 +73,7 @@ func (s *server) listEvidence(c *call, params *evidenceParams) (client.EvidenceP
 	}
 	given, next, err := s.Queries.Evidence(c, id, query.EvidenceQuery{Like: params.Like, Limit: params.Limit, After: params.After})
 	return client.EvidencePage{Next: next, Evidence: mapped(given, func(e query.GivenEvidence) client.GivenEvidence {
-		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence).WithoutBytes(), Claim: e.Claim.String(), Origin: e.Origin, Withheld: e.Withheld}
+		return client.GivenEvidence{Evidence: evidenceOf(e.Evidence).WithoutBytes(), Claim: e.Claim.String(), Origin: e.Origin, Withheld: e.Withheld, Copy: e.Copy}
 	})}, err
 }
 

@@ -18,6 +18,8 @@ type GivenEvidence struct {
 	Origin string
 	// Withheld says that the claim gave exactly what was asked for. Evidence is then empty.
 	Withheld bool
+	// Copy says that the claim only passes on what somebody else saw.
+	Copy bool
 }
 
 type givenList []GivenEvidence
@@ -104,12 +106,13 @@ func (q *Queries) Evidence(ctx context.Context, id claim.FindingID, query Eviden
 			r, err := v.Resolve(seq)
 			for _, e := range r.Evidence {
 				if wanted(e) {
-					l = append(l, GivenEvidence{claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}, r.ID, r.Agent, false})
+					piece := claim.Evidence{URI: strings.Clone(e.URI), SHA256: slices.Clone(e.SHA256)}
+					l = append(l, GivenEvidence{Evidence: piece, Claim: r.ID, Origin: r.Agent, Copy: r.Copy})
 				}
 			}
 			if err == nil && r.Withheld && l == nil && query.Like != "" {
 				h, err := v.load(seq)
-				return givenList{{Claim: r.ID, Origin: r.Agent, Withheld: true}}, slices.ContainsFunc(h.Evidence, exact), err
+				return givenList{{Claim: r.ID, Origin: r.Agent, Withheld: true, Copy: r.Copy}}, slices.ContainsFunc(h.Evidence, exact), err
 			}
 			return l, l != nil, err
 		})

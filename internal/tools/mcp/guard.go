@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -19,14 +20,10 @@ import (
 )
 
 // guard refuses what looks like a recalled fact, which would count as a new witness: an
-// observation all of whose evidence other agents gave first, for the same finding.
+// observation all of whose evidence other agents gave first, for the same finding or one that is joined with it.
 func (s *server) guard(ctx context.Context, request client.Request) error {
-	finding := request.Finding
-	if finding == "" {
-		if request.Verdict == "" {
-			return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding, or the id of a finding to join")
-		}
-		finding = claim.FindingOf(request.Subject, request.Verdict, request.Body).String()
+	if request.Finding == "" && request.Verdict == "" {
+		return errors.New("observe needs a verdict, so that other agents who see the same thing reach the same finding, or the id of a finding to join")
 	}
 	if len(request.Evidence) == 0 {
 		return errNoEvidence
@@ -34,24 +31,13 @@ func (s *server) guard(ctx context.Context, request client.Request) error {
 	if i := slices.Index(request.Evidence, client.Evidence{}); i >= 0 {
 		return fmt.Errorf("evidence[%d] needs a uri or a sha256", i)
 	}
-	source, err := s.copiedFrom(ctx, finding, request.Evidence)
-	for _, former := range claim.FormerSpellings(request.Subject) { // whose finding the node may join
-		if source != "" || err != nil {
-			break
-		}
-		source, err = s.copiedFrom(ctx, claim.FindingOf(former, request.Verdict, request.Body).String(), request.Evidence)
-	}
+	source, err := s.copiedFrom(ctx, request)
 	if err != nil || source == "" {
 		return err
 	}
-	return fmt.Errorf("nothing was published: other agents already gave all of this evidence for this finding, so it is not your own observation. "+
+	return fmt.Errorf("nothing was published: other agents already gave all of this evidence for this finding, or you gave it as a copy, so it is not your own observation. "+
 		"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run; "+
 		"where your file has the same path as theirs, give its sha256", source)
-}
-
-var errFilling = &client.Problem{
-	Type: client.ProblemUndecided, Status: http.StatusServiceUnavailable,
-	Detail: "nothing was published: the node is filling its disk, and cannot yet tell whether other agents gave this evidence first",
 }
 
 var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
@@ -76,35 +62,48 @@ func adviseOnMissingEvidence(next sdk.MethodHandler) sdk.MethodHandler {
 }
 
 // copiedFrom names a claim to relay if other agents gave all of the evidence first, and is otherwise empty.
-func (s *server) copiedFrom(ctx context.Context, finding string, evidence []client.Evidence) (claimID string, err error) {
-	// A node that is only behind still takes publishes, so it is asked for what it holds. One that is filling may hold nothing,
-	// so only an answer that it has passed to a peer will do.
-	node := s.node.With(client.Stale())
-	status, err := node.Status(ctx)
-	if err != nil {
+func (s *server) copiedFrom(ctx context.Context, request client.Request) (claimID string, err error) {
+	traces := make(traces, len(request.Evidence))
+	err = s.decide(ctx, "whether other agents gave this evidence first", func(node *client.Client, agent string) error {
+		for i := range traces {
+			traces[i] = trace{piece: request.Evidence[i].WithoutBytes(), agent: agent, shown: &s.shown}
+		}
+		findings, err := findingsOfBug(ctx, node, request)
+		if err != nil {
+			return err
+		}
+		return traces.search(ctx, node, findings)
+	})
+	if err != nil || slices.ContainsFunc(traces, trace.isOwn) {
 		return "", err
 	}
-	filling, passed := !status.RefillingSince.IsZero(), false
-	if filling {
-		node = s.node.With(client.RetryFor(0), client.OnView(func(v client.View) { passed = passed || v.Via != "" }))
+	return cmp.Or(traces[0].source().Claim, traces[0].ownCopy), nil
+}
+
+// findingsOfBug returns the findings that would count as one with an observation's. The node may lack any of them.
+func findingsOfBug(ctx context.Context, node *client.Client, request client.Request) (findings []string, err error) {
+	subject, verdict := request.Subject, request.Verdict
+	if request.Finding != "" {
+		f, err := node.FindingNumbers(ctx, request.Finding)
+		if err != nil || f.Group == nil {
+			return []string{request.Finding}, unlessUnknown(err)
+		}
+		subject, verdict, findings = f.Subject, f.Verdict, []string{request.Finding}
 	}
-	traces := make(traces, len(evidence))
-	for i := range traces {
-		traces[i] = trace{piece: evidence[i].WithoutBytes(), shown: &s.shown}
+	subjects := append([]string{subject}, claim.FormerSpellings(subject)...) // whose finding the node may join
+	if subject != "" && len(subject) <= claim.MaxSubject {                   // or the publish is refused, in better words
+		group, err := node.Group(ctx, subject)
+		if unlessUnknown(err) != nil {
+			return nil, err
+		}
+		subjects = append(subjects, group.Subjects...)
 	}
-	if err = traces.follow(ctx, node, finding); err == nil {
-		err = unlessUnknown(traces.meetShown(ctx, node, finding))
+	for _, subject := range subjects {
+		if id := claim.FindingOf(subject, verdict, request.Body).String(); !slices.Contains(findings, id) {
+			findings = append(findings, id)
+		}
 	}
-	if client.IsCatchingUp(err) || filling && !passed {
-		return "", errFilling
-	}
-	if err != nil || slices.ContainsFunc(traces, func(t trace) bool { return t.source().Claim == "" }) {
-		return "", err
-	}
-	if slices.ContainsFunc(traces, func(t trace) bool { return t.source().Origin == status.Agent }) {
-		return "", nil
-	}
-	return traces[0].source().Claim, nil
+	return findings, nil
 }
 
 // unlessUnknown takes a finding that the node lacks for one with no claims.
@@ -117,6 +116,32 @@ func unlessUnknown(err error) error {
 
 // traces has one for each piece of an observation's evidence.
 type traces []trace
+
+// search meets all that a reader of some findings might give as evidence: their claims', and what explain
+// shows of their witnesses, and of those beneath their derivations.
+func (ts traces) search(ctx context.Context, node *client.Client, findings []string) error {
+	var derived []string
+	for _, finding := range findings {
+		if err := ts.follow(ctx, node, finding); err != nil {
+			return err
+		}
+		e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
+		if unlessUnknown(err) != nil {
+			return err
+		}
+		visitWitnesses(e, ts.meet)
+		observations := len(slices.DeleteFunc(e.Witnesses, func(w client.Testimony) bool { return w.Kind != client.Observe }))
+		if e.Finding.Claims > e.Finding.Relays+observations { // or none can be a derivation
+			derived = append(derived, finding)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, beneathPatience)
+	defer cancel()
+	for _, finding := range derived {
+		ts.meetBeneath(ctx, node, finding)
+	}
+	return nil
+}
 
 func (ts traces) follow(ctx context.Context, node *client.Client, finding string) (err error) {
 	for i := 0; i < len(ts) && err == nil; i++ {
@@ -133,25 +158,11 @@ func (ts traces) meet(known client.GivenEvidence) {
 	}
 }
 
-// meetShown meets what else a reader of a finding might give as evidence: what explain
-// shows of its witnesses, and of those beneath its derivations.
-func (ts traces) meetShown(ctx context.Context, node *client.Client, finding string) error {
-	e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
-	visitWitnesses(e, ts.meet)
-	observations := len(slices.DeleteFunc(e.Witnesses, func(w client.Testimony) bool { return w.Kind != client.Observe }))
-	if e.Finding.Claims > e.Finding.Relays+observations { // or none can be a derivation
-		ts.meetBeneath(ctx, node, finding)
-	}
-	return err
-}
-
 // beneathPatience bounds meetBeneath, whose cost grows with a lineage that other agents choose.
 const beneathPatience = 3 * time.Second
 
 // meetBeneath does what it can: a derivation too large to explain must not keep others from observing.
 func (ts traces) meetBeneath(ctx context.Context, node *client.Client, finding string) {
-	ctx, cancel := context.WithTimeout(ctx, beneathPatience)
-	defer cancel()
 	for c := range node.AllClaims(ctx, client.ClaimQuery{Finding: finding, Limit: client.MaxLimit}) {
 		if c.Kind != client.Derive || ctx.Err() != nil {
 			continue
@@ -197,9 +208,12 @@ const cutMark = "…"
 //
 // Equal hashes are the same evidence wherever it lies, and different hashes never are. A piece without a
 // hash goes by its URI. So does one whose URI means the same on every machine, if nobody else hashed it.
+// A copy is never the first giver, since the agent that ran the tool may come after it.
 type trace struct {
 	piece         client.Evidence
+	agent         string // who observes
 	shown         *shown
+	ownCopy       string // a claim in which that agent said that somebody else saw the piece
 	same, sameURI client.GivenEvidence
 	hashDiffers   bool
 }
@@ -248,7 +262,7 @@ func (t *trace) recall(ctx context.Context, node *client.Client, finding string)
 		}
 		piece.SHA256 = giver.hash
 		if c.Withheld || c.Status == client.Pending || code == http.StatusNotFound {
-			t.meet(client.GivenEvidence{Evidence: piece, Claim: giver.claim, Origin: giver.origin})
+			t.meet(client.GivenEvidence{Evidence: piece, Claim: giver.claim, Origin: giver.origin, Copy: c.Copy})
 		}
 	}
 	return nil
@@ -261,14 +275,27 @@ func (t *trace) meet(known client.GivenEvidence) {
 	}
 	start, cut := strings.CutSuffix(t.piece.URI, cutMark)
 	atURI := known.URI != "" && (known.URI == t.piece.URI || cut && start != "" && strings.HasPrefix(known.URI, start))
+	same := hashOf(t.piece) == hashOf(known.Evidence) || atURI && t.piece.SHA256 == ""
 	switch {
-	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":
+	case known.Copy:
+		if same && known.Origin == t.agent {
+			t.ownCopy = known.Claim
+		}
+	case same:
 		t.same = earlier(t.same, known)
 	case atURI && (known.SHA256 != "" || known.Withheld): // a withheld piece may have a hash, and it is not t's
 		t.hashDiffers = true
 	case atURI && strings.Contains(known.URI, "://") && !strings.HasPrefix(known.URI, "file:"):
 		t.sameURI = earlier(t.sameURI, known)
 	}
+}
+
+// isOwn reports whether the piece may be from the agent's own work.
+func (t trace) isOwn() bool {
+	if first := t.source(); first.Claim != "" {
+		return first.Origin == t.agent
+	}
+	return t.ownCopy == ""
 }
 
 func (t trace) source() client.GivenEvidence {

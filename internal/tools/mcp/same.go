@@ -29,11 +29,7 @@ func (s *server) same(ctx context.Context, in sameInput) (publishAnswer, error) 
 	} else if other == subject {
 		return publishAnswer{}, errors.New("as: has the same subject as finding, so there is nothing to join")
 	}
-	published, err := s.publishOnce(ctx, client.Same(subject, other, in.Body))
-	if err != nil {
-		return publishAnswer{}, err
-	}
-	return s.report(ctx, published), nil
+	return s.publishOnce(ctx, client.Same(subject, other, in.Body))
 }
 
 func (s *server) subjectOf(ctx context.Context, field, text string) (string, error) {

@@ -3,11 +3,11 @@
 // It adds to the HTTP API a guard against recalled facts, and a fixed time for
 // calls that are repeated.
 //
-// The guard compares with the evidence of every claim in the finding, and with what explain shows:
+// The guard compares with the evidence of every claim in the finding and its group, and with what explain shows:
 // the ids of the finding and its first 25 witnesses, the URIs in their bodies, and the same for the
 // witnesses beneath its derivations. A hash matches that hash anywhere, and a URI alone matches
 // that URI. A remote URI with a hash also matches that URI, if nobody gave it another hash. A piece
-// belongs to the earliest claim that gave it.
+// belongs to the earliest claim that gave it, and is no copy.
 //
 // Structured content has the escapes of invisible characters as text, since a host decodes it
 // before a model reads it. A program that needs the exact text decodes the JSON after the headline.
