@@ -1,12 +1,9 @@
 package importer
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -31,7 +28,7 @@ const (
 // ErrUnsaid refuses an observation whose Author is Unsaid.
 var ErrUnsaid = errors.New("nobody said who ran the tool")
 
-var errCopiedResolve = errors.New("a copy of a resolve would close what has been seen since it was written; if the fix is yours, import that line with --mine")
+var errNoCopy = errors.New("only an observation or a relay can be a copy: a conclusion, a retraction or a resolve would be signed as your own; if it is yours, import that line with --mine")
 
 // SetAuthor takes what a user has said. ECHOMEM_IMPORT_AS and ECHOMEM_RUN stand in for what they have not.
 func (o *Options) SetAuthor(mine, copied bool) error {
@@ -40,12 +37,14 @@ func (o *Options) SetAuthor(mine, copied bool) error {
 	switch {
 	case mine && copied:
 		return errors.New("copy says that somebody else ran the tool, so it goes with neither mine nor run")
-	case copied, !mine && as == "copy":
+	case mine:
+		o.Author = Mine
+	case copied, as == "copy":
 		o.Author = Copy
-	case !mine && as != "" && as != "mine":
+	case as != "" && as != "mine":
 		return fmt.Errorf("ECHOMEM_IMPORT_AS must be mine or copy, not %q", as)
-	case mine, as == "mine", run != "":
-		o.Author, o.Run = Mine, cmp.Or(o.Run, run)
+	case as == "mine", run != "":
+		o.Author, o.Run = Mine, run
 	}
 	return nil
 }
@@ -78,8 +77,8 @@ func (item *Item) attribute(options *Options) (err error) {
 	switch {
 	case json.Unmarshal(item.Request, &l) != nil: // the node refuses it
 		return nil
-	case l.Kind == client.Resolve && options.Author == Copy:
-		return errCopiedResolve
+	case options.Author == Copy && slices.Contains([]client.Kind{client.Derive, client.Retract, client.Resolve}, l.Kind):
+		return errNoCopy
 	case l.Kind != client.Observe, l.Copy.Kind() == 't':
 		return nil
 	}
@@ -92,27 +91,12 @@ func (item *Item) attribute(options *Options) (err error) {
 	case options.Author == Copy:
 		item.Request, err = withMember(item.Request, "copy", true)
 	case options.Author == Mine && isAbsentText(l.Run):
-		item.added.run, err = runOfLine(item.Request)
+		item.added.run, item.speltRun, err = runsOfLine(item.Request)
 		if item.named {
 			item.added = label{run: options.Run, report: item.added.run}
 		}
 	}
 	return err
-}
-
-// runOfLine names a line by its content. A member that is empty, such as "body":null, is as one that is left out.
-func runOfLine(request RawRequest) (string, error) {
-	content := jsontext.Value(slices.Clone(request))
-	if err := content.Canonicalize(); err != nil {
-		return "", err
-	}
-	var members map[string]jsontext.Value
-	if err := json.Unmarshal(content, &members); err != nil {
-		return "", err
-	}
-	maps.DeleteFunc(members, func(_ string, value jsontext.Value) bool { return isAbsentText(value) || string(value) == "[]" })
-	text, err := json.Marshal(members, json.Deterministic(true))
-	return runName(sha256.Sum256(text)), err
 }
 
 // lineWithRun returns a line's request, with the run that the import gives one that has none.

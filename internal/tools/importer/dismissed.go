@@ -18,6 +18,8 @@ import (
 var (
 	errAnothers = errors.New("another agent has reported the very same, so this does not count. " +
 		"If you ran the tool yourself, name your run with --run NAME; if not, import it with --copy")
+	errDisplaces = errors.New("another agent reported the very same while this waited in its pipe, so the two count once, and that agent was not told. " +
+		"If it ran the tool too, it must import its report again with --run NAME")
 	errOtherBuild = errors.New("you have reported the very same under another --built-at, so this cannot reopen its finding. " +
 		"If you ran the tool again, name that run with --run NAME")
 )
@@ -25,8 +27,45 @@ var (
 // lookupsAtOnce is how many findings are read side by side.
 const lookupsAtOnce = 8
 
-// noteDismissals marks the published items of a round that say they are the agent's own, and have added nothing. The node must take stale answers.
-func noteDismissals(ctx context.Context, node *client.Client, round []Item) {
+// ownReports has the agent's first reports in each finding that an import has had to read, by the digest of each run and report.
+type ownReports map[string]*firstReports
+
+// firstReports has no byName until its finding has been read.
+type firstReports struct{ byName map[string]firstReport }
+
+type firstReport struct {
+	at, builtAt time.Time
+	stands      bool
+}
+
+func (f *firstReports) add(c client.Claim) {
+	if c.Kind != client.Observe || c.Copy {
+		return
+	}
+	for _, name := range []string{claim.DigestOf(c.Run).String(), c.Report} {
+		if held, known := f.byName[name]; !known || c.At.Before(held.at) {
+			f.byName[name] = firstReport{c.At, c.BuiltAt, !fails(c)}
+		}
+	}
+}
+
+// follow takes in the claims of a round. It forgets a finding in which they withdraw something, or which a pipe may have outlasted.
+func (own ownReports) follow(round []Item) {
+	for i := range round {
+		for _, c := range round[i].made {
+			if c.Kind == client.Retract || !round[i].read.IsZero() {
+				delete(own, c.Finding)
+			} else if first := own[c.Finding]; first != nil {
+				first.add(c)
+			}
+		}
+	}
+}
+
+// noteDismissals marks the published items of a round that say they are the agent's own, and have added nothing.
+func (own ownReports) noteDismissals(ctx context.Context, node *client.Client, round []Item) {
+	readBack(ctx, node, round)
+	own.follow(round)
 	byFinding := map[string][]*Item{}
 	for i := range round {
 		switch item := &round[i]; {
@@ -44,8 +83,12 @@ func noteDismissals(ctx context.Context, node *client.Client, round []Item) {
 	var lookups errgroup.Group
 	lookups.SetLimit(lookupsAtOnce)
 	for finding, items := range byFinding {
+		if own[finding] == nil {
+			own[finding] = new(firstReports)
+		}
+		first := own[finding]
 		lookups.Go(func() error {
-			if err := noteRepeats(ctx, node, client.ClaimQuery{Finding: finding, Agent: items[0].claim.Agent, Limit: client.MaxLimit}, items); err != nil {
+			if err := first.noteRepeats(ctx, node.With(client.Stale()), items); err != nil {
 				for _, item := range items {
 					item.unjudged = true
 				}
@@ -54,53 +97,103 @@ func noteDismissals(ctx context.Context, node *client.Client, round []Item) {
 		})
 	}
 	_ = lookups.Wait() // none fails
+	for finding := range byFinding {
+		if own[finding].byName == nil {
+			delete(own, finding)
+		}
+	}
 }
 
 func isCopied(c client.Claim) bool { return c.Reason == client.Copied }
 
 // noteRepeats marks the items of one finding that only repeat the agent's own earlier reports, where that could hide a regression.
 // It takes back a dismissal where such a report stands.
-func noteRepeats(ctx context.Context, node *client.Client, own client.ClaimQuery, items []*Item) error {
-	f, err := node.FindingNumbers(ctx, own.Finding)
-	resolved := f.Joined().ResolvedBy != ""
-	mayMatter := func(item *Item) bool { return resolved || item.dismissal != nil || item.hasBuiltAt() }
+func (f *firstReports) noteRepeats(ctx context.Context, node *client.Client, items []*Item) error {
+	finding, err := node.FindingNumbers(ctx, items[0].claim.Finding)
+	resolved := finding.Joined().ResolvedBy != ""
+	mayDisplace := func(item *Item) bool { return finding.Copies > 0 && item.observed != nil && !item.read.IsZero() }
+	mayMatter := func(item *Item) bool {
+		return resolved || item.dismissal != nil || item.hasBuiltAt() || mayDisplace(item)
+	}
 	if err != nil || !slices.ContainsFunc(items, mayMatter) {
 		return err
+	} else if err := f.read(ctx, node, items[0].claim); err != nil {
+		return err
 	}
-	type report struct {
-		at, builtAt time.Time
-		stands      bool
+	var piped []*Item
+	for _, item := range items {
+		if f.judge(item, resolved); mayDisplace(item) && item.dismissal == nil && !item.repeatsOwn {
+			piped = append(piped, item)
+		}
 	}
-	first := map[string]report{} // by the digest of each run and report
-	for c, err := range node.AllClaims(ctx, own) {
+	return noteDisplaced(ctx, node, piped)
+}
+
+// read lists what a claim's agent has in its finding, unless it has done so.
+func (f *firstReports) read(ctx context.Context, node *client.Client, of *client.Claim) error {
+	if f.byName != nil {
+		return nil
+	}
+	f.byName = map[string]firstReport{}
+	for c, err := range node.AllClaims(ctx, client.ClaimQuery{Finding: of.Finding, Agent: of.Agent, Limit: client.MaxLimit}) {
+		if err != nil {
+			f.byName = nil
+			return err
+		}
+		f.add(c)
+	}
+	return nil
+}
+
+func (f *firstReports) judge(item *Item, resolved bool) {
+	repeats, otherBuild, anothers := true, false, false
+	for _, c := range item.made {
+		held, known := f.byName[actOf(c)]
+		repeats = repeats && known && held.at.Before(c.At)
+		otherBuild = otherBuild || !c.BuiltAt.IsZero() && !c.BuiltAt.Equal(held.builtAt)
+		anothers = anothers || isCopied(c) && !held.stands
+	}
+	switch {
+	case anothers:
+	case repeats && otherBuild:
+		item.dismissal = errOtherBuild
+	default: // a repeat is a copy if another agent has since named its run of the same, but the first still stands
+		item.dismissal, item.repeatsOwn, item.repeatsResolved = nil, repeats, repeats && resolved
+	}
+}
+
+// noteDisplaced marks the piped items of one finding that are dated before another agent's equal report, and so have made it a copy.
+func noteDisplaced(ctx context.Context, node *client.Client, piped []*Item) error {
+	if len(piped) == 0 {
+		return nil
+	}
+	displaced, agent := map[string]bool{}, piped[0].claim.Agent
+	for c, err := range node.AllClaims(ctx, claimsSince(piped)) {
 		if err != nil {
 			return err
-		} else if c.Kind != client.Observe || c.Copy {
-			continue
-		}
-		for _, name := range []string{claim.DigestOf(c.Run).String(), c.Report} {
-			if held, known := first[name]; !known || c.At.Before(held.at) {
-				first[name] = report{c.At, c.BuiltAt, !fails(c)}
-			}
+		} else if c.Agent != agent && c.Kind == client.Observe && !c.Copy && isCopied(c) {
+			displaced[actOf(c)] = true
 		}
 	}
-	for _, item := range items {
-		repeats, otherBuild, anothers := true, false, false
-		for _, c := range item.made {
-			held, known := first[actOf(c)]
-			repeats = repeats && known && held.at.Before(c.At)
-			otherBuild = otherBuild || !c.BuiltAt.IsZero() && !c.BuiltAt.Equal(held.builtAt)
-			anothers = anothers || isCopied(c) && !held.stands
-		}
-		switch {
-		case anothers:
-		case repeats && otherBuild:
-			item.dismissal = errOtherBuild
-		default: // a repeat is a copy if another agent has since named its run of the same, but the first still stands
-			item.dismissal, item.repeatsOwn, item.repeatsResolved = nil, repeats, repeats && resolved
+	for _, item := range piped {
+		if slices.ContainsFunc(item.made, func(c client.Claim) bool { return displaced[actOf(c)] }) {
+			item.dismissal = errDisplaces
 		}
 	}
 	return nil
+}
+
+// claimsSince selects the claims of one finding from the first that some items have made there.
+func claimsSince(items []*Item) client.ClaimQuery {
+	query := client.ClaimQuery{Finding: items[0].claim.Finding, Since: items[0].claim.At, Limit: client.MaxLimit}
+	for _, item := range items {
+		for _, c := range item.made {
+			if c.At.Before(query.Since) {
+				query.Since = c.At
+			}
+		}
+	}
+	return query
 }
 
 // hasBuiltAt is false of a line, whose built_at is a part of its run.

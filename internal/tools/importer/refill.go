@@ -21,6 +21,9 @@ func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, 
 		return status, err
 	}
 	k.agent, k.farHorizon = status.Agent, status.FarHorizon
+	hasTotal := status.Policy != nil && status.Policy.Total > 0
+	alone := status.Roster > 1 && max(status.Connected, status.Reached) <= 1 && status.StandIn == ""
+	k.refillingSince, k.mayForget = status.RefillingSince, hasTotal || alone
 	for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
 		if horizon != nil && horizon.After(k.expired) {
 			k.expired = *horizon
@@ -52,6 +55,18 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client) error {
 	}
 }
 
+// awaitRefillIfOlder is awaitRefill for a file that last changed before the node began to refill. It takes the zero time for a pipe.
+func (k *keyer) awaitRefillIfOlder(ctx context.Context, node *client.Client, changed time.Time) error {
+	if err := k.learnAgent(ctx, node); err != nil || k.refillingSince.IsZero() || changed.IsZero() {
+		return err
+	}
+	ahead, err := node.ClockAhead(ctx)
+	if err != nil || changed.Add(-ahead).After(k.refillingSince) {
+		return err
+	}
+	return k.awaitRefill(ctx, node)
+}
+
 // mayAwaitRefill tells of a wait that has lasted so long, and reports whether it may go on.
 func (im *Import) mayAwaitRefill(waited time.Duration) bool {
 	im.OnWait(whyAwaited)
@@ -65,6 +80,9 @@ func (k *keyer) refuseForgotten(ctx context.Context, node *client.Client, source
 		return nil
 	}
 	err := k.learnAgent(ctx, node)
+	if err == nil && k.mayForget { // an empty node has no far horizon yet
+		err = k.awaitRefillIfOlder(ctx, node, source.changed)
+	}
 	var ahead time.Duration
 	if err == nil && k.farHorizon != nil {
 		ahead, err = node.ClockAhead(ctx)

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/tools/importer"
+)
+
+func (n *testNode) importAs(agent *client.Client, text string) importer.Summary {
+	im := importer.Import{OnRefusal: func(importer.Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+	equal(n.t, "the import's error", im.Publish(n.t.Context(), agent, must(importer.Open("-", strings.NewReader(text), importer.Options{Author: importer.Mine}))), nil)
+	return im.Summary
+}
+
+func TestALineCountsOnceHoweverItIsSaved(t *testing.T) {
+	n := newTestNode(t)
+	for i, members := range [][2]string{
+		{`"at":"2026-03-04T12:00:00Z"`, `"at":"2026-03-04T12:00:00.000Z"`},
+		{`"at":"2026-03-04T12:00:00.5Z"`, `"at":"2026-03-04T13:00:00.500000+01:00"`},
+		{`"built_at":"2026-03-04T12:00:00+00:00"`, `"built_at":"2026-03-04T12:00:00Z"`},
+		{`"default_at":"2026-03-04T12:00:00Z"`, `"default_at":"2026-03-04T12:00:00.0000001Z"`},
+		{`"evidence":[{"uri":"a"}]`, `"evidence":[{"uri":"a","sha256":null}],"copy":false`},
+	} {
+		for j, agent := range []*client.Client{n.ann, n.bob} {
+			equal(t, members[j], n.importAs(agent, fmt.Sprintf(`{"kind":"observe","subject":"%d","verdict":"v",%s}`, i, members[j])).Published, 1)
+		}
+		equal(t, members[1], must(n.ann.Findings(t.Context(), client.FindingQuery{Subject: fmt.Sprint(i)})).Findings[0].Count, 1)
+	}
+}
+
+// Release 0.5.0 gave a line no run, and 0.6.0 gave it the hash of its text as it was spelt.
+func TestALineThatAnEarlierReleaseImportedAddsNothing(t *testing.T) {
+	n := newTestNode(t)
+	for i, c := range []struct {
+		time   string
+		hasRun bool
+	}{
+		{`"at":"2026-03-04T12:00:00Z"`, false}, {`"default_at":"2026-03-04T12:00:00+00:00"`, false},
+		{`"at":"2026-03-04T12:00:00Z"`, true}, {`"at":"2026-03-04T12:00:00+00:00"`, true}, {`"built_at":"2026-03-04T12:00:00.000Z"`, true},
+	} {
+		line := fmt.Sprintf(`{%s,"kind":"observe","subject":"%d","verdict":"v"}`, c.time, i)
+		sent := line
+		if c.hasRun {
+			sent = fmt.Sprintf(`{"run":"sha256:%x",%s`, sha256.Sum256([]byte(line)), line[1:])
+		}
+		n.post("/v1/claims", sent)
+		finding := must(n.ann.Findings(t.Context(), client.FindingQuery{Subject: fmt.Sprint(i)})).Findings[0].ID
+		runs := func() int {
+			seen := map[string]bool{}
+			for _, c := range must(n.ann.Claims(t.Context(), client.ClaimQuery{Finding: finding})).Claims {
+				seen[c.Run] = true
+			}
+			return len(seen)
+		}
+		n.importFile(writeLines(t, time.Now(), line))
+		if c.hasRun {
+			n.importAs(n.bob, line)
+		}
+		equal(t, "the runs after "+sent, runs(), 1)
+		n.importAs(n.ann, strings.Replace(line, `"kind"`, `"body":"other","kind"`, 1))
+		equal(t, "the runs after another line of that time", runs(), 2)
+	}
+}
+
+// listCounter counts the lists of claims that a client asks for.
+type listCounter struct {
+	http.RoundTripper
+	lists atomic.Int32
+}
+
+func (c *listCounter) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet && r.URL.Path == "/v1/claims" {
+		c.lists.Add(1)
+	}
+	return c.RoundTripper.RoundTrip(r)
+}
+
+func TestManyLogsOfOneCrashListItsClaimsOnce(t *testing.T) {
+	n := newTestNode(t)
+	counter := &listCounter{RoundTripper: http.DefaultTransport}
+	agent := n.ann.With(client.HTTPClient(&http.Client{Transport: counter}))
+	im := importer.Import{OnRefusal: func(importer.Refusal) {}, OnProgress: func(int) {}, OnEnd: func() {}}
+	take := func(pid int) {
+		file := must(os.Open(writeLines(t, time.Now(), fmt.Sprintf("==%d==ERROR: AddressSanitizer: SEGV on unknown address 0x0", pid), "#0 0x51 in main a.c:3\n")))
+		defer func() { _ = file.Close() }()
+		source := must(importer.Open("log", file, importer.Options{Author: importer.Mine, Project: "p", BuiltAt: lastWeek}))
+		equal(t, "the import's error", im.Publish(t.Context(), agent, source), nil)
+	}
+	for pid := range 20 {
+		take(pid + 1)
+	}
+	equal(t, "lists, and logs dismissed", [2]int{int(counter.lists.Load()), im.Summary.Dismissed}, [2]int{1, 0})
+}
