@@ -10,12 +10,33 @@ import (
 	"tallowreach.example/echomem/internal/manifest"
 )
 
+// salvagePool is more than any pool holds. A salvage must keep every descendant of a damaged record, since the lab may have that one.
+const salvagePool = 1 << 60
+
 // Salvage calls fn with each claim of a store that nobody has open: the accepted ones, parents first, and then the pending ones.
 // A block is valid during its call only. The report's Problems say what damage has taken. Like Verify, it changes nothing.
-func Salvage(ctx context.Context, o Options, fn func(claim.ID, claim.Block) error) (report Report, err error) {
+//
+// Only a replay of the log gets past damage. So it first reads everything by the index, and does without that if it meets any.
+func Salvage(ctx context.Context, o Options, fn func(claim.ID, claim.Block) error) (Report, error) {
+	o.HasPeers = func() bool { return true } // which passes over a bad sector
+	o.PendingBytes, o.PendingBytesPerAgent = salvagePool, salvagePool
+	_, damage := salvage(ctx, o, false, func(claim.ID, claim.Block) error { return nil })
+	if damage != nil && !needsRebuild(damage) {
+		return Report{}, damage
+	}
+	return salvage(ctx, o, damage != nil, fn)
+}
+
+// salvage is one reading of the store. With rebuild, it makes the index again from the log.
+func salvage(ctx context.Context, o Options, rebuild bool, fn func(claim.ID, claim.Block) error) (report Report, err error) {
 	overlay := disk.NewOverlay(cmp.Or(o.FS, disk.OS))
 	defer func() { err = errors.Join(err, overlay.Close()) }()
 	o.FS, o.Abort = overlay, ctx.Done()
+	if rebuild {
+		if err := removeIndex(o); err != nil {
+			return report, err
+		}
+	}
 	s, err := recoverStore(o, func(problem string) { report.Problems = append(report.Problems, problem) })
 	if err != nil {
 		return report, err
