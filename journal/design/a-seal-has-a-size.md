@@ -13,7 +13,7 @@ With clusters of 16 KiB every file is that large, so the copy was trusted, and a
 | **Measure the file bare, reserve room beyond that, and keep the new size in the manifest** | Chosen. The next start wants that very size. |
 
 If the file does not grow, the node records no seal. A size that changes for another reason counts as a reboot, which errs towards waiting.
-The first start after a crash of 0.5.0 has no size to compare. A start that dies between sealing again and saving its judgement forgets a broken seal, as before.
+The first start after a crash of 0.5.0 has no size to compare. A start that died between sealing again and saving its judgement forgot a broken seal, until [11000](../bugs/11000-a-failed-flush-passes-for-a-reboot.md).
 
 ## btrfs
 
