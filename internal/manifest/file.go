@@ -41,16 +41,30 @@ type file struct {
 	handle  disk.File // nil until a save has reached the file
 	born    int64
 	flushed Flushed
+	// stale is set while the file may lack the notes, since a write or a flush has failed.
+	stale bool
+	// refusal is the error of the last save.
+	refusal error
 }
 
-// note overwrites the notes, which takes no room. An error is passed over, since notes that are behind only prove less.
-func (f *file) note(flushed Flushed) {
+// note overwrites the notes, which takes no room, unless the file has them.
+func (f *file) note(flushed Flushed) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.flushed = flushed
-	if f.handle != nil {
-		_ = f.writeNotes(f.handle, f.born)
+	f.stale, f.flushed = f.stale || flushed != f.flushed, flushed
+	return f.catchUp()
+}
+
+// catchUp writes the notes if they are stale. The caller holds mu.
+func (f *file) catchUp() error {
+	if f.handle == nil {
+		return f.refusal
+	} else if !f.stale {
+		return nil
 	}
+	err := f.writeNotes(f.handle, f.born)
+	f.stale = err != nil
+	return err
 }
 
 func (f *file) writeNotes(handle disk.File, born int64) error {
@@ -60,11 +74,16 @@ func (f *file) writeNotes(handle disk.File, born int64) error {
 
 // save durably replaces the record by a frame. Each process makes a new file, so that an earlier one's content is told even if
 // it is written over this one's. So does a record that nears its slot's size. A disk with no room for that keeps the file that it has.
-func (f *file) save(record []byte) error {
+func (f *file) save(record []byte) (err error) {
+	defer func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.refusal = err
+	}()
 	if f.own && len(record) <= f.slot*3/4 {
 		return f.overwrite(f.handle, record)
 	}
-	err := f.replace(record)
+	err = f.replace(record)
 	switch {
 	case err == nil:
 		return nil
@@ -176,17 +195,26 @@ func (f *file) use(handle disk.File, name func() error) error {
 	if f.handle != nil {
 		_ = f.handle.Close() // it has no name now
 	}
-	f.handle, f.born = handle, born
+	f.handle, f.born, f.stale = handle, born, false
 	return nil
 }
 
 func (f *file) syncName() error { return f.fs.SyncDir(filepath.Dir(f.path)) }
 
-// syncNotes passes over an error, as note does.
-func (f *file) syncNotes() {
-	if f.handle != nil {
-		_ = f.handle.Sync()
+// syncNotes flushes the notes. A failed flush may drop what was written, so they are then written again before the next.
+func (f *file) syncNotes() error {
+	f.mu.Lock()
+	err := f.catchUp()
+	f.mu.Unlock()
+	if err != nil || f.handle == nil {
+		return err
 	}
+	if err = f.handle.Sync(); err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.stale = true
+	}
+	return err
 }
 
 func (f *file) close() {

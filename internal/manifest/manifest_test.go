@@ -42,7 +42,7 @@ func running(t testing.TB) (*Manifest, *disktest.FS) {
 	fs := disktest.New()
 	must(t, fs.MkdirAll("node/data"))
 	m := open(t, fs)
-	m.Note(func(f *Flushed) { f.Log.Claims = 1 })
+	must(t, m.Note(func(f *Flushed) { f.Log.Claims = 1 }))
 	must(t, errors.Join(m.Begin(Store{}), m.Update(atEpoch(1, 200))))
 	return m, fs
 }
@@ -143,12 +143,12 @@ func TestTheEvidenceOfALossStaysUntilTheJudgementIsSaved(t *testing.T) {
 	if m.Begin(Store{LacksOuter: true}) == nil || !m.Record().Lost {
 		t.Fatalf("the record is %+v", m.Record())
 	}
-	m.Note(func(f *Flushed) { f.Log.Claims = 2 })
+	must(t, m.Note(func(f *Flushed) { f.Log.Claims = 2 }))
 	if claims := open(t, fs.Kill()).Found().Outer.Flushed.Log.Claims; claims != 1 {
 		t.Errorf("the note says %d", claims)
 	}
 	fs.SetHook(nil)
-	m.Flush()
+	must(t, m.Flush())
 	if found := open(t, fs.Crash(nil)).Found(); !found.Inner.Lost || found.Outer.Flushed.Log.Claims != 2 {
 		t.Errorf("once the disk takes writes it has %+v", found)
 	}
@@ -213,7 +213,7 @@ func BenchmarkNote(b *testing.B) {
 	defer m.Close()
 	must(b, m.Begin(Store{}))
 	for b.Loop() {
-		m.Note(func(f *Flushed) { f.Log.Claims++ })
+		_ = m.Note(func(f *Flushed) { f.Log.Claims++ })
 	}
 }
 

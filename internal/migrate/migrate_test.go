@@ -76,13 +76,13 @@ func open(t *testing.T, fs disk.FS) (*manifest.Manifest, *Folder) {
 // begin judges a store that has all that it had.
 func begin(m *manifest.Manifest) error {
 	if found := m.Found().Outer.Flushed; found != nil {
-		m.Note(func(f *manifest.Flushed) { *f = *found })
+		_ = m.Note(func(f *manifest.Flushed) { *f = *found })
 	}
 	return m.Begin(manifest.Store{Claims: 1})
 }
 
 func raise(m *manifest.Manifest, epoch uint64) error {
-	m.Note(func(f *manifest.Flushed) { f.Log.Claims = 10 * epoch })
+	_ = m.Note(func(f *manifest.Flushed) { f.Log.Claims = 10 * epoch })
 	return m.Update(func(r *manifest.Record) { r.Node.Epochs = map[uint64]uint64{self: epoch} })
 }
 
@@ -117,7 +117,7 @@ func TestThePowerIsCutAtEachStepOfAnUpgrade(t *testing.T) {
 	fs.SetHook(check)
 	m, f := open(t, fs)
 	must(t, errors.Join(f.SetLevel(2), begin(m), raise(m, 2)))
-	m.Flush()
+	must(t, m.Flush())
 	epochs = epochs[1:]
 	must(t, f.SetLevel(manifestLevel))
 	m.Close()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/pool"
 )
 
@@ -146,5 +148,35 @@ func TestAFlushThatFailsAtOpeningIsMadeGood(t *testing.T) {
 		open(t, o)
 		o.FS = fs.Crash(nil)
 		w.check(open(t, o), claims)
+	}
+}
+
+func TestNoFlushIsAcknowledgedWhileTheManifestRefusesItsNote(t *testing.T) {
+	for _, kind := range []disktest.OpKind{disktest.Write, disktest.Sync} {
+		for _, cause := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+			t.Run(fmt.Sprint(kind, " ", cause), func(t *testing.T) {
+				w, fs := newWorld(t, 1, 4), disktest.New()
+				s := idle(open(t, w.asNode(fs)))
+				trust(t, s)
+				fs.SetHook(func(op disktest.Op) error {
+					if op.Kind == kind && strings.HasPrefix(op.Path, manifest.Name) {
+						return cause
+					}
+					return nil
+				})
+				ingest(t, s, w.loners(1, 200)...)
+				err := s.Sync()
+				fs.SetHook(nil)
+				if cause == syscall.EIO {
+					w.equal("the store has stopped", errors.Is(err, ErrFailed), true)
+					w.equal("trusted at the next start", trusted(open(t, w.asNode(fs.Kill()))), true)
+					return
+				}
+				must(t, errors.Join(err, s.Sync())) // a full disk must go on, and makes up for the note once it can
+				kept, err := manifest.Open(fs.Crash(nil), "data", manifest.Options{Dir: "."})
+				must(t, err)
+				w.equal("claims in the note", kept.Found().Outer.Flushed.Log.Claims, uint64(1))
+			})
+		}
 	}
 }

@@ -30,7 +30,7 @@ func (s *Store) Released() <-chan struct{} { return s.released }
 func (s *Store) Sync() error {
 	err := s.syncLogs()
 	if err == nil {
-		s.flushNotes()
+		err = s.flushNotes()
 	}
 	return err
 }
@@ -41,7 +41,7 @@ func (s *Store) SyncShared() error {
 	mayLag := s.options.NoteMayLag != nil && s.options.NoteMayLag()
 	err := s.syncLogs()
 	if err == nil && (!mayLag || s.notes.owesPool()) {
-		s.flushNotes()
+		err = s.flushNotes()
 	}
 	return err
 }
@@ -59,7 +59,9 @@ func (s *Store) syncLogs() error {
 	if err := s.health.judgeWrite(errors.Join(s.log.Sync(), s.poolLog.Sync())); err != nil {
 		return err
 	}
-	s.noteFlushed(log)
+	if err := s.noteFlushed(log); err != nil {
+		return err
+	}
 	s.Arrivals.Save()
 	for old := s.flushed.Load(); old < head && !s.flushed.CompareAndSwap(old, head); {
 		old = s.flushed.Load()

@@ -235,7 +235,7 @@ func TestASharedFlushLeavesTheNoteOnlyWhereItMay(t *testing.T) {
 		})
 		must(t, errors.Join(err, s.SyncShared()))
 		if c.later {
-			s.flushNotes()
+			must(t, s.flushNotes())
 		}
 		w.equal("flushes, for "+name, flushes, c.flushes)
 		whole := open(t, w.asNode(c.end(fs)))
