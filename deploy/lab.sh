@@ -77,6 +77,10 @@ move_node() (
 	if [[ -n $earlier && $earlier != "$2" ]]; then
 		echo "$earlier may have this node already; move it there, or wipe that machine and delete /var/lib/echomem/moved-to on $1" >&2 && exit 1
 	fi
+	if [[ -n $earlier ]] && has_moved "$1" "$2"; then
+		forget_moved_key "$1"
+		exit
+	fi
 	prepare_machine "$2" || exit
 	ssh "root@$1" '
 		cd /var/lib/echomem && systemctl disable --now echomem &&
@@ -86,8 +90,20 @@ move_node() (
 		ssh "root@$2" "sed -i -E \"s/^[[:space:]]*peer[[:space:]]*=.*/peer = '$3'/\" /var/lib/echomem/installing/new/settings.toml" || exit
 	fi
 	ssh "root@$1" "cd /var/lib/echomem && echo '$2' > moved-to && sync -f ." || exit
-	start_received "$2" && ssh "root@$1" 'rm /var/lib/echomem/node.key.moving'
+	start_received "$2" && forget_moved_key "$1"
 )
+
+# has_moved FROM TO succeeds if a move has started the node on its new machine, so that only the old key may be left.
+has_moved() {
+	local new old
+	new=$(ssh "root@$2" 'cd /var/lib/echomem && test ! -d installing && cksum < node.key' 2>/dev/null </dev/null) &&
+		old=$(ssh "root@$1" 'cd /var/lib/echomem && test ! -e node.key && if test -e node.key.moving; then cksum < node.key.moving; fi' </dev/null) &&
+		[[ -z $old || $old == "$new" ]]
+}
+
+forget_moved_key() {
+	ssh "root@$1" 'test ! -e /var/lib/echomem/node.key.moving || rm /var/lib/echomem/node.key.moving'
+}
 
 # setting_of NODE NAME prints a text from the node's settings, or nothing if it is not set.
 setting_of() {
@@ -127,10 +143,10 @@ drain() {
 	ssh "root@$1" "cd /var/lib/echomem && ECHOMEM_API=${api@Q} SSL_CERT_FILE=${certificate@Q} echomem drain --dir /var/lib/echomem"
 }
 
-# upgrade_nodes restarts each node on the roster with this folder's program, one at a time. It stops at the first failure.
+# upgrade_nodes restarts each permanent node with this folder's program, one at a time. It stops at the first failure.
 upgrade_nodes() (
 	set -o pipefail
-	nodes=$(echomem roster --json | jq -r '.nodes[].name') || exit
+	nodes=$(echomem roster --json | jq -r '.nodes[] | select(.ephemeral | not) | .name') || exit
 	for node in $nodes; do
 		send_program "$node" && ssh "root@$node" systemctl restart echomem && wait_ready "$node" || exit
 	done

@@ -11,9 +11,10 @@ echo 'a program of some length' >echomem
 systemctl() { [[ $1 != "$FAILS" ]]; }
 export -f systemctl
 
-# With CUT set, a command that matches $IN sees its input end after so many bytes.
+# With CUT set, a command that matches $IN sees its input end after so many bytes. One that matches $DROPS never arrives.
 eval "whole_$(declare -f ssh)"
 ssh() {
+	[[ -z $DROPS || $2 != *$DROPS* ]] || return 255
 	if [[ -n $CUT && $2 == *$IN* ]]; then head -c "$CUT" | whole_ssh "$@"; else whole_ssh "$@"; fi
 }
 
@@ -57,7 +58,12 @@ succeeds test ! -e "$rack3/node.key"
 FAILS=enable move_node rack3 rack4 new:2 && echo "FAIL: a node that did not start was moved" && failed=1
 keeps "$MACHINES/rack5/var/lib/echomem" move_node rack3 rack5 # since rack4 has the key, and may yet start
 echo 'taken since' >"$rack4/agents/operator.key"
+DROPS='rm /var/lib/echomem/node.key.moving' move_node rack3 rack4 new:2 && echo "FAIL: a move left its key behind" && failed=1
+mv "$rack4/node.key" moved.key && echo 'of another node' >"$rack4/node.key"
+keeps "$rack3" move_node rack3 rack4 new:2
+mv moved.key "$rack4/node.key"
 succeeds move_node rack3 rack4 new:2
+succeeds move_node rack3 rack4 new:2 # as when only the last answer was lost
 succeeds cmp "$rack4/node.key" lab/nodes/rack3/node.key
 succeeds test "$(cat "$rack4/settings.toml" "$rack4/agents/operator.key")" = "peer = 'new:2'"$'\ntaken since'
 succeeds test -z "$(find "$rack3" "$rack4" -name 'node.key*' ! -path "$rack4/node.key" -o -name installing)"
@@ -91,4 +97,9 @@ keeps "$rack1/var/lib/echomem" wait_ready rack1
 echomem() { [[ $FAILS != roster ]] && echo '{"nodes": [{"name": "rack1"}, {"name": "rack2"}]}'; }
 wait_ready() { :; }
 for step in roster restart; do FAILS=$step keeps "$MACHINES/rack2" upgrade_nodes; done
+
+# An ephemeral slot names no machine.
+echomem() { echo '{"nodes": [{"name": "ci-1", "ephemeral": true}, {"name": "rack2"}]}'; }
+succeeds upgrade_nodes
+succeeds test -e "$MACHINES/rack2/usr/local/bin/echomem" -a ! -e "$MACHINES/ci-1"
 exit $failed
