@@ -24,9 +24,9 @@ func newUpgradeCommand() *cobra.Command {
 		}
 		return s.answer(u, s.view(), func() { printUpgrade(s, u) })
 	})
-	var oneSite bool
+	var oneSite, yes bool
 	finalize := adminCommand{change: func(s *session, admin *cluster.Admin, _ []string) (cluster.Change, func(), error) {
-		done, err := admin.Finalize(s.ctx, cluster.Sites(oneSite))
+		done, err := admin.Finalize(s.ctx, cluster.Sites(oneSite), yes)
 		return done, s.saying("The lab is at feature level %d. A release that does not know that level refuses to start.", done.FeatureLevel), err
 	}}
 	cmd := &cobra.Command{
@@ -35,12 +35,13 @@ func newUpgradeCommand() *cobra.Command {
 		Long: "Raise the lab's feature level, which turns on what the new release adds. This cannot\n" +
 			"be undone: until then any node can go back to the release before, and afterwards that\n" +
 			"release refuses to start. It is refused while a node on the roster, running or not,\n" +
-			"last ran a release that does not know the level.\n\n" +
+			"last ran a release that does not know the level, or is out of reach.\n\n" +
 			"A lab on several hosts needs a zone for each, or --one-site. If it has several zones,\n" +
 			"it then requires them, as after `echomem zones require`.",
 		Args: arguments(0, 0),
 	}
 	cmd.Flags().BoolVar(&oneSite, "one-site", false, oneSiteHelp)
+	cmd.Flags().BoolVar(&yes, "yes", false, "go on though some nodes are out of reach; any of those that has gone back a release will stop")
 	return commandGroup("upgrade", "Follow and finish a move to a new release", status, finalize.addTo(cmd))
 }
 

@@ -35,17 +35,9 @@ type layout map[string]site
 func layoutOf(view *identity.View) layout {
 	nodes := layout{}
 	for _, n := range view.Permanent() {
-		nodes[n.Name] = site{machineOf(n.Address, n.Host), n.Zone}
+		nodes[n.Name] = site{identity.MachineOf(n.Address, n.Host), n.Zone}
 	}
 	return nodes
-}
-
-// machineOf names the machine of a node with an address and a host. All loopback addresses are one machine.
-func machineOf(address, host string) string {
-	if isLoopback(Node{Peer: address}.Host()) {
-		return DefaultHost
-	}
-	return host
 }
 
 func (l layout) hosts() int {
@@ -115,20 +107,15 @@ func foundSites(authority *identity.Authority, registry *identity.Registry, site
 	return err
 }
 
-// finalizeSites returns what a lab must have said of its sites before it reaches identity.SitesLevel. One in several zones comes to require them.
-func (a *Admin) finalizeSites(ctx context.Context, view *identity.View, sites Sites) ([][]byte, error) {
-	if view.Level() >= identity.SitesLevel {
-		return nil, nil
+// requireZonesAtSitesLevel has a lab in several zones require them, if it has yet to reach identity.SitesLevel.
+func (a *Admin) requireZonesAtSitesLevel(ctx context.Context, view *identity.View, anyway bool) error {
+	if view.Level() >= identity.SitesLevel || view.ZonesRequired() || checkZonesReady(view) != nil {
+		return nil
 	}
-	nodes := layoutOf(view)
-	records, err := sites.settle(a.authority, view, nodes, "set zone in each one's settings.toml, and restart it")
-	if err != nil || view.ZonesRequired() || checkZonesReady(view) != nil {
-		return records, err
+	if _, err := a.RequireZones(ctx, anyway); err != nil {
+		return fmt.Errorf("first run `echomem zones require`, which failed here: %w", err)
 	}
-	if _, err := a.RequireZones(ctx, false); err != nil {
-		return nil, fmt.Errorf("first run `echomem zones require`, which failed here: %w", err)
-	}
-	return nil, nil
+	return nil
 }
 
 // enrolSites returns what a lab must have said of its sites before it takes new nodes, and what is left to do once they run.
@@ -143,7 +130,7 @@ func (a *Admin) enrolSites(view *identity.View, bundles []bundle, sites Sites) (
 	nodes := layoutOf(view)
 	for _, b := range bundles {
 		if machine := identity.NormalHost(Node{Peer: b.Peer}.Host()); !b.Ephemeral {
-			nodes[b.Name] = site{machineOf(b.Peer, cmp.Or(hostAt[machine], machine)), b.Zone}
+			nodes[b.Name] = site{identity.MachineOf(b.Peer, cmp.Or(hostAt[machine], machine)), b.Zone}
 		}
 	}
 	if zones, _ := nodes.zones(); len(zones) > 1 && !view.ZonesRequired() {

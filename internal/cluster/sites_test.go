@@ -3,8 +3,10 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -90,4 +92,26 @@ func TestOnlyATrialOnLoopbackBeginsWithoutFound(t *testing.T) {
 			t.Errorf("%s: %v, and it says: %s", flags, err, said)
 		}
 	}
+}
+
+// The command of 0.5.0 signs a level, and asks nothing.
+func TestFinalizeAsksForTheSitesOfALabThatIsPastThatLevel(t *testing.T) {
+	r := startLab(t, 2)
+	first, far := r.Nodes[0], r.Nodes[1]
+	r.stop(far)
+	settings := filepath.Join(far.Dir, node.SettingsFile)
+	content := regexp.MustCompile(`(?m)^peer = .*`).ReplaceAll(must(os.ReadFile(settings)), []byte("peer = 'far.invalid:1025'\nlisten = '"+far.Peer+"'"))
+	if err := os.WriteFile(settings, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r.start(far)
+	warns := func() bool {
+		return strings.Contains(fmt.Sprint(must(first.Client(0).Status(t.Context())).Warnings), "--one-site")
+	}
+	becomes(t, true, warns)
+	_, err := r.admin(first).Finalize(t.Context(), cluster.ByZones, false)
+	wantOutcome(t, "with no word", err, "have no zone")
+	_, err = r.admin(first).Finalize(t.Context(), cluster.OneSite, false)
+	wantOutcome(t, "in one site", err, "")
+	becomes(t, false, warns)
 }

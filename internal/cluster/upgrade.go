@@ -61,28 +61,35 @@ func UpgradeStatus(ctx context.Context, node *client.Client) (Upgrade, error) {
 	return u, err
 }
 
-// Finalize raises the lab's feature level to the next, and returns that. It is refused while any node on the roster
-// does not know it, or the lab has not said what its sites are. A lab that is there already is left as it is.
-func (a *Admin) Finalize(ctx context.Context, sites Sites) (Change, error) {
+// Finalize raises the lab's feature level to the next, and returns that. It is refused while any node on the roster does not
+// know it, while the lab has not said what its sites are or, unless anyway is set, while a node is out of reach.
+// A lab that is there already need only say what its sites are.
+func (a *Admin) Finalize(ctx context.Context, sites Sites, anyway bool) (Change, error) {
 	registry, err := a.currentRecords(ctx)
 	if err != nil {
 		return Change{}, err
 	}
 	u, err := UpgradeStatus(ctx, a.node)
-	switch {
-	case err != nil:
+	if err != nil {
 		return Change{}, err
-	case u.Next == u.Level:
-		change, err := a.send(ctx)
-		change.FeatureLevel = u.Level
-		return change, err
-	case len(u.Behind) > 0:
-		return Change{}, fmt.Errorf("the lab stays at feature level %d: these nodes last ran a release that does not know level %d: %s; "+
-			"upgrade each, or retire it if it is gone for good", u.Level, u.Next, strings.Join(u.Behind, ", "))
 	}
-	records, err := a.finalizeSites(ctx, registry.View(), sites)
+	var records [][]byte
+	if err = u.heldBack(); err == nil {
+		records, err = sites.settle(a.authority, registry.View(), layoutOf(registry.View()), "set zone in each one's settings.toml, and restart it")
+	}
+	if err == nil && u.Next > u.Level && !anyway {
+		err = a.hearEveryRelease(ctx)
+	}
+	if err == nil {
+		err = a.requireZonesAtSitesLevel(ctx, registry.View(), anyway)
+	}
 	if err != nil {
 		return Change{}, fmt.Errorf("the lab stays at feature level %d: %w", u.Level, err)
+	}
+	if u.Next == u.Level {
+		change, err := a.send(ctx, records...)
+		change.FeatureLevel = u.Level
+		return change, err
 	}
 	for level := registry.View().FinalizedLevel() + 1; level <= u.Next; level++ { // each, so that nodes can tell that the lab did not begin at the last
 		record, err := a.authority.RaiseLevel(level)
@@ -94,4 +101,26 @@ func (a *Admin) Finalize(ctx context.Context, sites Sites) (Change, error) {
 	change, err := a.send(ctx, records...)
 	change.FeatureLevel = u.Next
 	return change, err
+}
+
+// heldBack says which nodes keep the lab from its next level, if any do.
+func (u *Upgrade) heldBack() error {
+	if u.Next == u.Level || len(u.Behind) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these nodes last ran a release that does not know level %d: %s; upgrade each, or retire it if it is gone for good",
+		u.Next, strings.Join(u.Behind, ", "))
+}
+
+// hearEveryRelease checks the nodes' releases once each has been heard from anew. One that is silent may have gone back.
+func (a *Admin) hearEveryRelease(ctx context.Context) error {
+	if err := a.hearFromAll(ctx, true); err != nil {
+		return fmt.Errorf("%w; a node that is out of reach may have gone back a release, so bring them back, "+
+			"`echomem retire` any that is gone for good, or add --yes to go on without them", err)
+	}
+	u, err := UpgradeStatus(ctx, a.node)
+	if err != nil {
+		return err
+	}
+	return u.heldBack()
 }

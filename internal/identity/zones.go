@@ -2,6 +2,7 @@ package identity
 
 import (
 	"fmt"
+	"net"
 	"slices"
 )
 
@@ -30,6 +31,24 @@ func (a *Authority) DeclareOneSite() ([]byte, error) { return a.issue(statement{
 
 // OneSite reports whether the lab has that record.
 func (v *View) OneSite() bool { return v.oneSite }
+
+// SitesUnsaid reports whether a lab on several machines has reached SitesLevel with neither zones nor that record.
+func (v *View) SitesUnsaid() bool {
+	if v.Level() < SitesLevel || v.oneSite || v.zonesRequired {
+		return false
+	}
+	unplaced := func(n Node) bool { return n.Zone == "" }
+	elsewhere := func(n Node) bool { return MachineOf(n.Address, n.Host) != MachineOf(v.permanent[0].Address, v.permanent[0].Host) }
+	return slices.ContainsFunc(v.permanent, unplaced) && slices.ContainsFunc(v.permanent, elsewhere)
+}
+
+// MachineOf names the machine of a node with an address and a host. All loopback addresses are one machine.
+func MachineOf(address, host string) string {
+	if name, _, _ := net.SplitHostPort(address); net.ParseIP(NormalHost(name)).IsLoopback() {
+		return "127.0.0.1"
+	}
+	return host
+}
 
 // Zones lists the roster's zones, and its permanent nodes that have none. Both are sorted.
 func (v *View) Zones() (zones, unplaced []string) {
