@@ -99,7 +99,7 @@ func TestFinalizeAsksForTheSitesOfALabThatIsPastThatLevel(t *testing.T) {
 	r := startLab(t, 2)
 	first, far := r.Nodes[0], r.Nodes[1]
 	r.stop(far)
-	settings := filepath.Join(far.Dir, node.SettingsFile)
+	settings := filepath.Join(r.Dir, far.Dir, node.SettingsFile)
 	content := regexp.MustCompile(`(?m)^peer = .*`).ReplaceAll(must(os.ReadFile(settings)), []byte("peer = 'far.invalid:1025'\nlisten = '"+far.Peer+"'"))
 	if err := os.WriteFile(settings, content, 0o600); err != nil {
 		t.Fatal(err)
