@@ -38,7 +38,9 @@ func (v *View) SitesUnsaid() bool {
 		return false
 	}
 	unplaced := func(n Node) bool { return n.Zone == "" }
-	elsewhere := func(n Node) bool { return MachineOf(n.Address, n.Host) != MachineOf(v.permanent[0].Address, v.permanent[0].Host) }
+	elsewhere := func(n Node) bool {
+		return MachineOf(n.Address, n.Host) != MachineOf(v.permanent[0].Address, v.permanent[0].Host)
+	}
 	return slices.ContainsFunc(v.permanent, unplaced) && slices.ContainsFunc(v.permanent, elsewhere)
 }
 
