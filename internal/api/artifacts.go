@@ -10,7 +10,6 @@ import (
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/artifacts"
-	"tallowreach.example/echomem/internal/publish"
 )
 
 type artifactParams struct {
@@ -41,7 +40,7 @@ func (s *server) artifactNamed(params *artifactParams) (hash artifacts.Hash, err
 }
 
 func (s *server) putArtifact(c *call, params *artifactParams) error {
-	const copies = 3 // as it came, and twice more while it is searched for secrets
+	const copies = 3 // as it came, and what its buffer leaves behind as it grows
 	hash, err := s.artifactNamed(params)
 	if err == nil {
 		err = s.Allowances.Spend(c.caller(), 0)
@@ -60,7 +59,7 @@ func (s *server) putArtifact(c *call, params *artifactParams) error {
 	}
 	if sha256.Sum256(file.Bytes()) != hash {
 		return invalid("sha256", "is not the hash of the request's body")
-	} else if secret := publish.SecretInFile(s.Keyring, file.Bytes()); secret != "" {
+	} else if secret := s.Keyring.SecretInFile(file.Bytes()); secret != "" {
 		return invalid("request", "holds %s, which every agent could then read; take it out", secret)
 	} else if err := s.Allowances.Spend(c.caller(), file.Len()); err != nil {
 		return err

@@ -204,6 +204,9 @@ func (p *Passer) read(c *call, id string) error {
 			return err
 		}
 	}
+	if err := c.checkBeforePassing(question); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
 	answer, err := p.guest.Read(ctx, callOf(c, question), id)
@@ -234,6 +237,9 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 		return true, err
 	}
 	drafts, err := p.draftsOf(request, batch)
+	if err == nil {
+		err = c.checkBeforePassing(request)
+	}
 	if err != nil {
 		return true, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/artifacts"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
 )
@@ -24,6 +25,7 @@ func plantings(text string) map[string]client.Request {
 	all := map[string]client.Request{
 		"subject": {Subject: text}, "verdict": {Verdict: text}, "body": {Body: "see " + text + "."}, "run": {Run: text},
 		"method": {Method: text}, "same_as": {SameAs: text},
+		"body after hashes":           {Body: "sum=" + strings.Repeat("A", 43) + "=\nsum=" + strings.Repeat("E", 43) + "=\nseed = " + text},
 		"body invisible":              {Body: strings.Join(strings.Split(text, ""), "\u200b")},
 		"body data":                   {Body: "![](data:text/plain;base64," + base64.StdEncoding.EncodeToString([]byte(text)) + ") is it"},
 		"evidence[1].uri":             {Evidence: []client.Evidence{{URI: "a"}, {URI: text}}},
@@ -96,4 +98,14 @@ func TestAClaimHasNoKindOfFieldThatTheGuardPassesOver(t *testing.T) {
 		}
 	}
 	check(reflect.TypeFor[claim.Claim]())
+}
+
+func TestALargeFileIsSearchedAsASmallOneIs(t *testing.T) {
+	n := newTestNode(t)
+	n.server.Artifacts = must(artifacts.At(t.TempDir(), ""))
+	token := n.keys["bob"].Token
+	for _, planted := range []string{fmt.Sprintf("%%%X%s", token[0], token[1:]), "data:;base64," + base64.StdEncoding.EncodeToString([]byte(token))} {
+		_, err := n.ann.PutArtifact(t.Context(), []byte(strings.Repeat("a line\n", 10_000)+planted))
+		equal(t, planted, client.StatusCode(err), 422)
+	}
 }

@@ -84,20 +84,22 @@ func (k *Keyring) guardTokens() {
 // HoldsToken reports whether text contains the token of an agent on this node, or its operator's, in any letter case.
 func (k *Keyring) HoldsToken(text string) bool { return k.guarded.Load().anyIn(text) }
 
+// hashLabels come before the hashes in go.sum and in npm's lock files, which look like keys and come in thousands.
+var hashLabels = []string{"h1:", "sha256-"}
+
 // HoldsKey reports whether text contains a private key of the lab, as a key file spells it: the authority's, or that of any
-// node or agent. This node has few of those, but can tell each by its public half. Working that out is slow,
-// and a list of hashes looks like a list of keys. So past the first few it tries only what is labelled as in a key file.
+// node or agent. This node has few of those, but can tell each by its public half, which takes some 15 µs to work out.
 func (k *Keyring) HoldsKey(text string) bool {
-	const mostUnlabelled, most = 2, 16
 	var candidates map[sig.PublicKey]bool
 	for part := range strings.SplitAfterSeq(text, "=") {
 		if len(part) < seedLength || !strings.HasSuffix(part, "=") {
 			continue
 		}
-		if len(candidates) >= most || len(candidates) >= mostUnlabelled && !strings.Contains(part, "seed") {
+		before, word := part[:len(part)-seedLength], part[len(part)-seedLength:]
+		if slices.ContainsFunc(hashLabels, func(label string) bool { return strings.HasSuffix(before, label) }) {
 			continue
 		}
-		if seed, err := base64.StdEncoding.DecodeString(part[len(part)-seedLength:]); err == nil && len(seed) == 32 {
+		if seed, err := base64.StdEncoding.Strict().DecodeString(word); err == nil && len(seed) == 32 {
 			if candidates == nil {
 				candidates = map[sig.PublicKey]bool{}
 			}

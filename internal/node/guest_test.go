@@ -108,6 +108,14 @@ func workAsAGuest(t *testing.T, guest cluster.Node, seen client.Claim) string {
 	if _, err := api.Publish(ctx, leak); client.StatusCode(err) != http.StatusUnprocessableEntity {
 		t.Errorf("a claim with a token got %v", err)
 	}
+	_, asked := hasty.Similar(ctx, client.Example{Body: leak.Body}, 5)
+	_, listed := hasty.Findings(ctx, client.FindingQuery{Subject: leak.Body})
+	_, keyed := hasty.Publish(ctx, client.Request{Kind: client.Observe, Subject: "leak", Verdict: "v", Key: leak.Body})
+	for what, err := range map[string]error{"a question": asked, "an address": listed, "a field that is only hashed": keyed} {
+		if client.StatusCode(err) != http.StatusUnprocessableEntity {
+			t.Errorf("%s with a token got %v", what, err)
+		}
+	}
 	if _, err := client.New(guest.API, "no token", client.RetryFor(0)).Claim(ctx, seen.ID); err == nil {
 		t.Error("a stranger's read was answered")
 	}

@@ -37,7 +37,7 @@ The whole command in ms, with random bytes. Each is the median of 5 in one run o
 | HTTP | 1,000 | 26 | 24 | 796 | 321 |
 
 The first version searched a file for secrets as it does a claim's text, and took 7.8 s for 32 MiB, with a peak of 455 MiB. Without undoing escapes or normalising, it took 2.6 s.
-It now reads only the file's ASCII, and peaks at 205 MiB. So it misses a token that is escaped or in base 64, which the search of a small file finds.
+The next read only the file's ASCII, and peaked at 205 MiB. It missed a token that is escaped or in base 64, so [there is one search again](../bugs/11419-secrets-that-the-search-missed.md).
 
 **Not built.** An HTTP call that imports a log. Programs in other languages run `echomem import`.
 
