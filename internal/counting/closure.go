@@ -134,19 +134,23 @@ func (r *Evaluation) closureOf(resolves []int32) (c closure) {
 func (r *Evaluation) Sightings(until uint64, list func(of *Claim, date uint64)) (built bool) {
 	for i := range int32(len(r.states)) {
 		c := &r.claims[i]
-		latest := c.At
+		latest, several := c.At, false
 		if r.states[i].status.Live() {
 			latest = 0
 			r.times(i, func(time uint64) {
 				date, isCode := dateOf(time), time&ofCode != 0
-				built, latest = built || isCode, max(latest, date)
+				built, several, latest = built || isCode, several || time&ofSeveral != 0, max(latest, date)
 				if !isCode && date <= until && date != c.At {
 					list(c, date)
 				}
 			})
 		}
 		goesByCode := c.BuiltAt != 0 && c.Run == 0
-		if c.Role == Own && !goesByCode && latest <= until {
+		// A later date is needed only by a claim with several times, or by the copies of a run of older code. For any other
+		// it would hide a sighting from after the fix, once the claim that began its run is voided or revoked.
+		olderCode := c.BuiltAt != 0 && c.BuiltAt < until
+		mayList := c.At <= until || several || olderCode
+		if c.Role == Own && !goesByCode && latest <= until && mayList {
 			list(c, c.At)
 		}
 	}

@@ -54,6 +54,13 @@ func (n *datingNode) raiseLevel(to int) {
 	n.Store.SignersChanged()
 }
 
+func (n *datingNode) revoke(agent string) {
+	if _, err := n.Registry.Add(n.lab.RevokeAgent(agent)); err != nil {
+		n.t.Fatal(err)
+	}
+	n.Store.SignersChanged()
+}
+
 // say sends a batch, lets a moment pass, and returns the last id.
 func (n *datingNode) say(agent *identity.AgentKey, drafts ...Draft) (id claim.ID) {
 	n.t.Helper()
