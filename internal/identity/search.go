@@ -2,11 +2,12 @@ package identity
 
 import (
 	"encoding/base64"
-	"encoding/json"
 	"iter"
 	"net/url"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/pattern"
@@ -110,7 +111,7 @@ var (
 )
 
 // asShown undoes the escapes of JSON and of a URI, and takes out what cannot be seen, such as the zero bytes of UTF-16.
-// The patterns take only sound escapes, so no decoding fails.
+// Half of a surrogate pair does not decode, and is left out.
 func asShown(text string) string {
 	text = strings.ReplaceAll(text, "\x00", "")
 	if strings.Contains(text, `\`) {
