@@ -30,4 +30,6 @@ func TestAReportTakesItsProjectFromTheProjectsFile(t *testing.T) {
 	ann := connectAgent(t, node, 0, "--files", dir)
 	ann.call("report", object{"mine": true, "file": "log"}, "Count 1")
 	ann.call("report", object{"mine": true, "file": "log", "project": "png", "root": dir}, "Count 1", "in 2 messages")
+	must(t, os.WriteFile(filepath.Join(dir, "log"), []byte(crashLog), 0o600))
+	ann.call("report", object{"mine": true, "file": "log", "root": "/no/such/build"}, "Count 1")
 }

@@ -193,3 +193,48 @@ func TestAPipedReportThatDisplacesAnEqualOneSaysSo(t *testing.T) {
 		t.Errorf("the same again gave %+v", again.Summary)
 	}
 }
+
+func TestASlowImportThatDisplacesAnEqualReportSaysSo(t *testing.T) {
+	t.Parallel()
+	node, path := startMCPLab(t, 1)[0], filepath.Join(t.TempDir(), "log")
+	must(t, os.WriteFile(path, []byte(crashLog), 0o600))
+	slow := inFront(t, node, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPost {
+			if _, err := importAsMine(t.Context(), node.Node.Client(1), strings.NewReader(crashLog), "p"); err != nil {
+				t.Error(err)
+			}
+		}
+		return false
+	}, func(_ *http.Response, body []byte) []byte { return body })
+	file, err := os.Open(path)
+	must(t, err)
+	defer func() { _ = file.Close() }()
+	if im, err := importAsMine(t.Context(), slow.Node.Client(0), file, "p"); err != nil || im.Summary.Dismissed != 1 {
+		t.Errorf("the import gave %+v, %v", im.Summary, err)
+	}
+}
+
+func TestMCPGuardPassesNoEchoForAReadThatFails(t *testing.T) {
+	t.Parallel()
+	node := startMCPLab(t, 1)[0]
+	ann := node.Node.Client(0)
+	seen, err := ann.Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "bug", Verdict: "crashes", Evidence: []client.Evidence{{URI: "s3://log"}}})
+	must(t, err)
+	concluded, err := ann.Publish(t.Context(), client.Request{Kind: client.Derive, Subject: "bug", Verdict: "bad", Parents: []string{seen.ID}})
+	must(t, err)
+	var stalls atomic.Bool
+	bob := connectAgent(t, inFront(t, node, func(w http.ResponseWriter, r *http.Request) bool {
+		beneath := r.URL.Path == "/v1/claims/"+concluded.ID+"/explain"
+		if beneath && stalls.Load() {
+			<-r.Context().Done()
+		} else if beneath {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		return beneath
+	}, func(_ *http.Response, body []byte) []byte { return body }), 1)
+	call := object{"finding": concluded.Finding, "evidence": []object{{"uri": "s3://log"}}}
+	bob.refused("observe", call, "500")
+	stalls.Store(true)
+	bob.refused("observe", call, "repeating the same call")
+	bob.call("observe", call, "Count 2") // or one vast derivation would keep all others out
+}

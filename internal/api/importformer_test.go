@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/release"
 	"tallowreach.example/echomem/internal/tools/importer"
 )
 
@@ -98,4 +99,31 @@ func TestManyLogsOfOneCrashListItsClaimsOnce(t *testing.T) {
 		take(pid + 1)
 	}
 	equal(t, "lists, and logs dismissed", [2]int{int(counter.lists.Load()), im.Summary.Dismissed}, [2]int{1, 0})
+}
+
+func TestAResolveThatWasRefusedIsGivenNoTimeOfAFix(t *testing.T) {
+	n, seen := newTestNode(t), observe("bug", "v")
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(release.Level))))
+	seen.BuiltAt = lastWeek
+	finding := n.publish(n.bob, seen).Finding
+	path := writeLines(t, time.Now().Add(-time.Minute), toJSON(client.Request{Kind: client.Resolve, Finding: finding}), toJSON(observe("other", "v")))
+	for range 2 {
+		equal(t, "lines refused", n.importFile(path).Refused, 1)
+		equal(t, "the open count", must(n.ann.Finding(t.Context(), finding)).OpenCount, 1)
+	}
+}
+
+func TestABareHashOfALogIsNoImportOfIt(t *testing.T) {
+	n := newTestNode(t)
+	var finding string
+	for seed, agent := range []*client.Client{n.ann, n.bob} {
+		log := fmt.Sprintf("INFO: Seed: %d\n==7==ERROR: AddressSanitizer: SEGV on unknown address 0x0\n#0 0x51 in main a.c:3\n", seed+1)
+		if finding != "" {
+			n.publish(n.cat, client.Request{Kind: client.Observe, Finding: finding, Evidence: []client.Evidence{{SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(log)))}}})
+		}
+		im := importer.Import{OnClaim: func(r importer.Receipt) { finding = r.Finding }, OnRefusal: func(r importer.Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}}
+		source := must(importer.Open("-", strings.NewReader(log), importer.Options{Author: importer.Mine, Project: "p"}))
+		equal(t, "the import's error", im.Publish(t.Context(), agent, source), nil)
+	}
+	equal(t, "the count", must(n.ann.Finding(t.Context(), finding)).Count, 3)
 }

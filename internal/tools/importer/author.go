@@ -31,9 +31,10 @@ var ErrUnsaid = errors.New("nobody said who ran the tool")
 var errNoCopy = errors.New("only an observation or a relay can be a copy: a conclusion, a retraction or a resolve would be signed as your own; if it is yours, import that line with --mine")
 
 // SetAuthor takes what a user has said. ECHOMEM_IMPORT_AS and ECHOMEM_RUN stand in for what they have not.
-func (o *Options) SetAuthor(mine, copied bool) error {
+// saidMine is nil unless the user has said whether they ran the tool.
+func (o *Options) SetAuthor(saidMine *bool, copied bool) error {
 	as, run := strings.TrimSpace(os.Getenv("ECHOMEM_IMPORT_AS")), strings.TrimSpace(os.Getenv("ECHOMEM_RUN"))
-	mine = mine || o.Run != ""
+	mine := saidMine != nil && *saidMine || o.Run != ""
 	switch {
 	case mine && copied:
 		return errors.New("copy says that somebody else ran the tool, so it goes with neither mine nor run")
@@ -43,6 +44,7 @@ func (o *Options) SetAuthor(mine, copied bool) error {
 		o.Author = Copy
 	case as != "" && as != "mine":
 		return fmt.Errorf("ECHOMEM_IMPORT_AS must be mine or copy, not %q", as)
+	case saidMine != nil: // that they did not
 	case as == "mine", run != "":
 		o.Author, o.Run = Mine, run
 	}
@@ -80,6 +82,7 @@ func (item *Item) attribute(options *Options) (err error) {
 	case options.Author == Copy && slices.Contains([]client.Kind{client.Derive, client.Retract, client.Resolve}, l.Kind):
 		return errNoCopy
 	case l.Kind != client.Observe, l.Copy.Kind() == 't':
+		item.ends = l.Kind == client.Retract || l.Kind == client.Resolve
 		return nil
 	}
 	item.testifies, item.named = options.Author != Copy, options.Run != ""
@@ -117,11 +120,15 @@ func (item *Item) lineWithRun() (request RawRequest, err error) {
 	return request, err
 }
 
-// refuseUnsaid refuses the items of a round that would be observations.
-func refuseUnsaid(round []Item) {
+// unsaidLines follows a file that has no author.
+type unsaidLines struct{ refusedAny bool }
+
+// refuse refuses the items of a round that would be observations, and the retractions and resolves after any.
+// Those would come before the observations, once the file is imported again with an author.
+func (u *unsaidLines) refuse(round []Item) {
 	for i := range round {
-		if item := &round[i]; item.testifies && item.Request != nil {
-			item.Request, item.Err = nil, ErrUnsaid
+		if item := &round[i]; item.Request != nil && (item.testifies || item.ends && u.refusedAny) {
+			item.Request, item.Err, u.refusedAny = nil, ErrUnsaid, true
 		}
 	}
 }

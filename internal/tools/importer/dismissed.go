@@ -18,7 +18,7 @@ import (
 var (
 	errAnothers = errors.New("another agent has reported the very same, so this does not count. " +
 		"If you ran the tool yourself, name your run with --run NAME; if not, import it with --copy")
-	errDisplaces = errors.New("another agent reported the very same while this waited in its pipe, so the two count once, and that agent was not told. " +
+	errDisplaces = errors.New("another agent reported the very same while this was on its way, so the two count once, and that agent was not told. " +
 		"If it ran the tool too, it must import its report again with --run NAME")
 	errOtherBuild = errors.New("you have reported the very same under another --built-at, so this cannot reopen its finding. " +
 		"If you ran the tool again, name that run with --run NAME")
@@ -31,7 +31,11 @@ const lookupsAtOnce = 8
 type ownReports map[string]*firstReports
 
 // firstReports has no byName until its finding has been read.
-type firstReports struct{ byName map[string]firstReport }
+type firstReports struct {
+	byName map[string]firstReport
+	// copies is the finding's number of them, when the import last looked.
+	copies int
+}
 
 type firstReport struct {
 	at, builtAt time.Time
@@ -55,7 +59,7 @@ func (own ownReports) follow(round []Item) {
 		for _, c := range round[i].made {
 			if c.Kind == client.Retract || !round[i].read.IsZero() {
 				delete(own, c.Finding)
-			} else if first := own[c.Finding]; first != nil {
+			} else if first := own[c.Finding]; first != nil && first.byName != nil {
 				first.add(c)
 			}
 		}
@@ -98,7 +102,7 @@ func (own ownReports) noteDismissals(ctx context.Context, node *client.Client, r
 	}
 	_ = lookups.Wait() // none fails
 	for finding := range byFinding {
-		if own[finding].byName == nil {
+		if first := own[finding]; first.byName == nil && first.copies == 0 {
 			delete(own, finding)
 		}
 	}
@@ -111,22 +115,23 @@ func isCopied(c client.Claim) bool { return c.Reason == client.Copied }
 func (f *firstReports) noteRepeats(ctx context.Context, node *client.Client, items []*Item) error {
 	finding, err := node.FindingNumbers(ctx, items[0].claim.Finding)
 	resolved := finding.Joined().ResolvedBy != ""
-	mayDisplace := func(item *Item) bool { return finding.Copies > 0 && item.observed != nil && !item.read.IsZero() }
-	mayMatter := func(item *Item) bool {
-		return resolved || item.dismissal != nil || item.hasBuiltAt() || mayDisplace(item)
-	}
-	if err != nil || !slices.ContainsFunc(items, mayMatter) {
-		return err
-	} else if err := f.read(ctx, node, items[0].claim); err != nil {
+	mayMatter := func(item *Item) bool { return resolved || item.dismissal != nil || item.hasBuiltAt() }
+	if err != nil {
 		return err
 	}
-	var piped []*Item
-	for _, item := range items {
-		if f.judge(item, resolved); mayDisplace(item) && item.dismissal == nil && !item.repeatsOwn {
-			piped = append(piped, item)
+	if slices.ContainsFunc(items, mayMatter) {
+		if err := f.read(ctx, node, items[0].claim); err != nil {
+			return err
+		}
+		for _, item := range items {
+			f.judge(item, resolved)
 		}
 	}
-	return noteDisplaced(ctx, node, piped)
+	before := f.copies
+	if f.copies = finding.Copies; f.copies <= before { // so no agent has lost its place in the count
+		return nil
+	}
+	return noteDisplaced(ctx, node, slices.DeleteFunc(items, func(item *Item) bool { return item.observed == nil || item.dismissal != nil || item.repeatsOwn }))
 }
 
 // read lists what a claim's agent has in its finding, unless it has done so.
@@ -162,21 +167,28 @@ func (f *firstReports) judge(item *Item, resolved bool) {
 	}
 }
 
-// noteDisplaced marks the piped items of one finding that are dated before another agent's equal report, and so have made it a copy.
-func noteDisplaced(ctx context.Context, node *client.Client, piped []*Item) error {
-	if len(piped) == 0 {
+// noteDisplaced marks the items of one finding that came after another agent's equal report but are dated before it, and so have made it a copy.
+func noteDisplaced(ctx context.Context, node *client.Client, items []*Item) error {
+	if len(items) == 0 {
 		return nil
 	}
-	displaced, agent := map[string]bool{}, piped[0].claim.Agent
-	for c, err := range node.AllClaims(ctx, claimsSince(piped)) {
+	firstCame, agent := map[string]time.Time{}, items[0].claim.Agent // of other agents' reports that are now copies
+	for c, err := range node.AllClaims(ctx, claimsSince(items)) {
 		if err != nil {
 			return err
-		} else if c.Agent != agent && c.Kind == client.Observe && !c.Copy && isCopied(c) {
-			displaced[actOf(c)] = true
+		} else if c.Agent == agent || c.Kind != client.Observe || c.Copy || !isCopied(c) {
+			continue
+		}
+		if came, known := firstCame[actOf(c)]; !known || c.AcceptedAt.Before(came) {
+			firstCame[actOf(c)] = c.AcceptedAt
 		}
 	}
-	for _, item := range piped {
-		if slices.ContainsFunc(item.made, func(c client.Claim) bool { return displaced[actOf(c)] }) {
+	displaces := func(c client.Claim) bool {
+		came, known := firstCame[actOf(c)]
+		return known && !came.After(c.AcceptedAt)
+	}
+	for _, item := range items {
+		if slices.ContainsFunc(item.made, displaces) {
 			item.dismissal = errDisplaces
 		}
 	}

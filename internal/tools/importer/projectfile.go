@@ -31,16 +31,23 @@ type projectFile struct {
 }
 
 // FindProjectRoot returns the nearest folder, from dir upwards, that has a project's file, or "". It does not leave a Git checkout.
-func FindProjectRoot(dir string) string {
-	for {
-		if _, err := os.Lstat(filepath.Join(dir, ProjectFileName)); err == nil {
-			return dir
-		}
-		if _, err := os.Lstat(filepath.Join(dir, ".git")); err == nil || filepath.Dir(dir) == dir {
-			return ""
-		}
-		dir = filepath.Dir(dir)
+// Outside any it looks only in dir, since a file above may be anybody's.
+func FindProjectRoot(dir string) (root string) {
+	has := func(dir, name string) bool {
+		_, err := os.Lstat(filepath.Join(dir, name))
+		return err == nil
 	}
+	if has(dir, ProjectFileName) {
+		return dir
+	}
+	for !has(dir, ".git") {
+		if filepath.Dir(dir) == dir {
+			return ""
+		} else if dir = filepath.Dir(dir); root == "" && has(dir, ProjectFileName) {
+			root = dir
+		}
+	}
+	return root
 }
 
 // ReadProjectFile returns the options in a root's file, for Options.Shared, or nil if it has none.

@@ -20,7 +20,7 @@ func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, 
 	if err != nil {
 		return status, err
 	}
-	k.agent, k.farHorizon = status.Agent, status.FarHorizon
+	k.agent, k.level, k.farHorizon = status.Agent, status.FeatureLevel, status.FarHorizon
 	hasTotal := status.Policy != nil && status.Policy.Total > 0
 	alone := status.Roster > 1 && max(status.Connected, status.Reached) <= 1 && status.StandIn == ""
 	k.refillingSince, k.mayForget = status.RefillingSince, hasTotal || alone

@@ -33,7 +33,7 @@ type partHead struct {
 var partHeadSize = binary.Size(partHead{})
 
 // NewSpool opens a pipe, which may wait for its writer, and reads it in the background.
-func NewSpool(open func() (*os.File, error)) *Spool {
+func NewSpool(open func() (io.ReadCloser, error)) *Spool {
 	s := &Spool{began: time.Now()}
 	s.grown.L = &s.mu
 	var err error
@@ -54,7 +54,7 @@ func spoolError(err error) error {
 	return fmt.Errorf("keeping it in a temporary file until its turn: %w", err)
 }
 
-func (s *Spool) fill(open func() (*os.File, error)) error {
+func (s *Spool) fill(open func() (io.ReadCloser, error)) error {
 	pipe, err := open()
 	if err != nil {
 		return err

@@ -54,10 +54,22 @@ func (item *Item) isHeldUnseeded(ctx context.Context, node *client.Client) (bool
 		for given, err := range node.AllEvidence(ctx, finding.String(), log.SHA256) {
 			if isAbsent(err) {
 				break
-			} else if err != nil || given.URI == "" || strings.HasPrefix(given.URI, "setting:") {
-				return err == nil, err
+			} else if err != nil {
+				return false, err
+			} else if given.URI != "" && !strings.HasPrefix(given.URI, "setting:") {
+				continue
+			}
+			if c, err := node.Claim(ctx, given.Claim); err != nil && !isAbsent(err) {
+				return false, err
+			} else if mayBeImported(c) {
+				return true, nil
 			}
 		}
 	}
 	return false, nil
+}
+
+// mayBeImported tells an import's claim from one that only gives a log's hash. The first has a run from its log, or a named run with a key or a report.
+func mayBeImported(c client.Claim) bool {
+	return strings.HasPrefix(c.Run, "sha256:") || c.Run != "" && c.Key+c.Report != ""
 }

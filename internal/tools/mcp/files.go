@@ -81,13 +81,18 @@ func (w workspace) filesBelow(dir string) func(name string) bool {
 	return importer.FilesBelow(filepath.Join(root.Name(), name), isHidden)
 }
 
-// projectOptions reads the project's file in a root, which is by default the workspace. One that the tools may not read has none.
+// projectOptions reads the project's file in a root, or in the workspace if there is no root that the tools may read.
 func (w workspace) projectOptions(dir string) (*importer.Options, error) {
 	root, name, err := w.open(dir)
-	if err != nil {
+	if err == nil {
+		defer func() { _ = root.Close() }()
+		_, err = root.Stat(name)
+	}
+	if err != nil && dir != "" {
+		return w.projectOptions("")
+	} else if err != nil {
 		return nil, nil
 	}
-	defer func() { _ = root.Close() }()
 	shared, err := importer.ReadProjectFile(name, w.file)
 	if shared != nil {
 		shared.Roots, shared.HasFile = []string{filepath.Join(root.Name(), name)}, w.filesBelow(name)

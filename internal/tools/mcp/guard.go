@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	json "github.com/go-json-experiment/json/v1"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -72,7 +71,11 @@ func (s *server) copiedFrom(ctx context.Context, request client.Request) (claimI
 		if err != nil {
 			return err
 		}
-		return traces.search(ctx, node, findings)
+		derived, err := traces.search(ctx, node, findings)
+		if err != nil {
+			return err
+		}
+		return s.searchBeneath(ctx, node, traces, derived)
 	})
 	if err != nil || slices.ContainsFunc(traces, trace.isOwn) {
 		return "", err
@@ -106,9 +109,9 @@ func findingsOfBug(ctx context.Context, node *client.Client, request client.Requ
 	return findings, nil
 }
 
-// unlessUnknown takes a finding that the node lacks for one with no claims.
+// unlessUnknown takes what the node lacks, or has let expire, for something with no evidence.
 func unlessUnknown(err error) error {
-	if client.StatusCode(err) == http.StatusNotFound {
+	if code := client.StatusCode(err); code == http.StatusNotFound || code == http.StatusGone {
 		return nil
 	}
 	return err
@@ -117,30 +120,23 @@ func unlessUnknown(err error) error {
 // traces has one for each piece of an observation's evidence.
 type traces []trace
 
-// search meets all that a reader of some findings might give as evidence: their claims', and what explain
-// shows of their witnesses, and of those beneath their derivations.
-func (ts traces) search(ctx context.Context, node *client.Client, findings []string) error {
-	var derived []string
+// search meets the evidence of some findings' claims, and what explain shows of their witnesses. It returns those that may have derivations.
+func (ts traces) search(ctx context.Context, node *client.Client, findings []string) (derived []string, err error) {
 	for _, finding := range findings {
 		if err := ts.follow(ctx, node, finding); err != nil {
-			return err
+			return nil, err
 		}
 		e, err := node.ExplainBriefly(ctx, finding, detailed.claims)
 		if unlessUnknown(err) != nil {
-			return err
+			return nil, err
 		}
 		visitWitnesses(e, ts.meet)
 		observations := len(slices.DeleteFunc(e.Witnesses, func(w client.Testimony) bool { return w.Kind != client.Observe }))
-		if e.Finding.Claims > e.Finding.Relays+observations { // or none can be a derivation
+		if e.Finding.Claims > e.Finding.Relays+observations {
 			derived = append(derived, finding)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, beneathPatience)
-	defer cancel()
-	for _, finding := range derived {
-		ts.meetBeneath(ctx, node, finding)
-	}
-	return nil
+	return derived, nil
 }
 
 func (ts traces) follow(ctx context.Context, node *client.Client, finding string) (err error) {
@@ -155,29 +151,6 @@ func (ts traces) follow(ctx context.Context, node *client.Client, finding string
 func (ts traces) meet(known client.GivenEvidence) {
 	for i := range ts {
 		ts[i].meet(known)
-	}
-}
-
-// beneathPatience bounds meetBeneath, whose cost grows with a lineage that other agents choose.
-const beneathPatience = 3 * time.Second
-
-// meetBeneath does what it can: a derivation too large to explain must not keep others from observing.
-func (ts traces) meetBeneath(ctx context.Context, node *client.Client, finding string) {
-	for c := range node.AllClaims(ctx, client.ClaimQuery{Finding: finding, Limit: client.MaxLimit}) {
-		if c.Kind != client.Derive || ctx.Err() != nil {
-			continue
-		}
-		e, _ := node.ExplainBriefly(ctx, c.ID, detailed.claims)
-		visitWitnesses(e, ts.meet)
-		for _, w := range e.Witnesses {
-			if !w.Withheld {
-				continue
-			}
-			// Only the node can compare with what is withheld.
-			if root, err := node.Claim(ctx, w.ID); err == nil {
-				_ = ts.follow(ctx, node, root.Finding)
-			}
-		}
 	}
 }
 

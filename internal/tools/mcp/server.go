@@ -45,6 +45,7 @@ type server struct {
 	files    workspace
 	pins     pins
 	shown    shown
+	slow     slowSearches
 	warnings warnings
 }
 

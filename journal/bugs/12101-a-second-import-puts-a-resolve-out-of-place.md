@@ -1,0 +1,13 @@
+# 12101 and 12112. A second import puts a resolve out of place
+
+A model testing real processes found it. A file with a sighting and its resolve was imported without `--mine`, and then with it, which left the bug open (12101). A resolve that had been refused for lack of a fix's time was published by the file's next import, with the first import's date as that time (12112).
+
+**Cause.** Both relied on an old date to keep a line's place. From feature level 5 a resolve goes by what its node holds, and its `at` is the fix's.
+
+**Fix.** Once an observation is refused for lack of an author, so are the file's later resolves and retractions. From level 5, a resolve that an earlier import sent and the node does not hold is refused again. A sighting that the node refuses for now can still fall behind its resolve.
+
+**Cost.** Such a resolve must go in a new file.
+
+**Test.** The script `import-author`, and `TestAResolveThatWasRefusedIsGivenNoTimeOfAFix`.
+
+Topic: Importing
