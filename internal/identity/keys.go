@@ -45,6 +45,9 @@ type AgentKey struct {
 // Curator reports whether a link holds on the agent's word alone.
 func (k *AgentKey) Curator() bool { return k.enrolment.Curator }
 
+// Node names the node on which the agent is enrolled.
+func (k *AgentKey) Node() string { return k.enrolment.Node }
+
 // ReadOnly reports whether the agent may only read.
 func (k *AgentKey) ReadOnly() bool { return k.enrolment.ReadOnly || k.inheritsReadOnly }
 

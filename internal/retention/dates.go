@@ -81,7 +81,7 @@ func (d *Dates) matters(m moment, s spell) bool {
 	return !d.checked || d.behindPeak(m) || s.lead+m.slack < d.lab
 }
 
-// Note records that a node's clock read now as it gave a date. If that matters, it returns once it is durable, or the disk has refused it.
+// Note records that the clock read now as a date was given to an agent of a node. If that matters, it returns once it is durable, or the disk has refused it.
 func (d *Dates) Note(node string, date uint64, now func() time.Time) {
 	if s, unsaved := d.note(node, date, now); unsaved {
 		d.saveIf(func() bool { return !d.hasSaved(s, date) })
@@ -92,7 +92,7 @@ func (d *Dates) note(node string, date uint64, now func() time.Time) (_ manifest
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	m, clock := d.moment(), uint64(max(0, now().UnixMicro()))
-	i := slices.IndexFunc(d.spells, func(s spell) bool { return s.own && within(uint64(s.lead+m.now), clock, time.Second) })
+	i := slices.IndexFunc(d.spells, func(s spell) bool { return s.own && s.Node == node && within(uint64(s.lead+m.now), clock, time.Second) })
 	if i < 0 {
 		i, d.spells = len(d.spells), append(d.spells, spell{manifest.Spell{Node: node, Began: clock, From: date}, m.leadOf(clock), true})
 	}
