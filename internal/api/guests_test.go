@@ -3,110 +3,182 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
-// guestLab is a node that passes its calls, and two ready peers. No claim spreads among them. Each peer has one agent, its ann.
+// guestLab is a node that passes its calls, and two ready peers, with no sockets. No claim spreads among them.
 type guestLab struct {
-	*testNode
+	t      *testing.T
+	lab    *identitytest.Lab
 	guest  *guest.Guest
 	passer *Passer
-	peers  map[string]*testNode
-	// dead names a peer that takes no more connections.
-	dead atomic.Value
+	own    *labNode
+	// standIn is the peer that is greeted first, and second the other.
+	standIn, second *labNode
+	// line, if set, wraps the guest's end of each new connection.
+	line func(net.Conn) net.Conn
 }
 
-func newGuestLab(t *testing.T) *guestLab {
-	own := enrolled(t)
-	l := &guestLab{testNode: own, peers: map[string]*testNode{}}
-	for i, name := range []string{"n1", "n2"} {
-		own.lab.AddNode(name, fmt.Sprintf("host%d:1", i))
-		own.keys[name] = own.lab.AddAgent("of-"+name, name)
-	}
-	registry := own.lab.Registry()
-	l.guest = guest.New(guest.Config{Node: "n0", Registry: registry, Dial: l.dial, Log: slog.New(slog.DiscardHandler)})
-	l.passer = NewPasser(l.guest, own.lab.Keyring(registry, "n0"), math.MaxInt)
-	for _, name := range []string{"n1", "n2"} {
-		peer := &testNode{t: t, lab: own.lab}
-		peer.open(name, Config{})
-		peer.url = listen(t, peer.server)
-		peer.ann, l.peers[name] = client.New(peer.url, own.keys[name].Token, client.RetryFor(0)), peer
-	}
-	own.open("n0", Config{Wrote: l.guest.Wrote, HasShown: l.guest.HasShown})
-	own.mesh.catchingUp.Store(true)
-	own.url = listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r = l.passer.Serve(w, r, own.server); r != nil {
-			own.server.ServeHTTP(w, r)
+// A labNode has one agent.
+type labNode struct {
+	*server
+	t       *testing.T
+	mesh    *fakeMesh
+	token   string
+	handler http.Handler
+	dead    atomic.Bool
+}
+
+// inGuestLab runs a test in virtual time.
+func inGuestLab(t *testing.T, test func(*testing.T, *guestLab)) {
+	synctest.Test(t, func(t *testing.T) {
+		l, tokens := &guestLab{t: t, lab: identitytest.NewLab(t)}, map[string]string{}
+		for i, name := range []string{"guest", "stand-in", "second"} {
+			l.lab.AddNode(name, fmt.Sprintf("host%d:1", i))
+			tokens[name] = l.lab.AddAgent("of-"+name, name).Token
 		}
-	}))
-	own.ann, own.bob = client.New(own.url, own.keys["ann"].Token, client.RetryFor(0)), client.New(own.url, own.keys["bob"].Token, client.RetryFor(0))
-	l.guest.Begin(false)
-	t.Cleanup(l.guest.End)
-	return l
-}
-
-// open gives a node of a guestLab a store and a server.
-func (n *testNode) open(name string, c Config) {
-	registry := n.lab.Registry()
-	n.disk, n.mesh = disktest.New(), new(fakeMesh)
-	n.store = must(store.Open(store.Options{FS: n.disk, Dir: "/data", Node: name, Signers: registry}))
-	n.t.Cleanup(func() { _ = n.store.Close() })
-	c.Node, c.Store, c.Queries, c.Mesh = name, n.store, query.New(n.store), n.mesh
-	c.Registry, c.Keyring = registry, n.lab.Keyring(registry, name)
-	c.Collector = retention.NewCollector(n.store, c.Queries, registry.Policy, slog.Default())
-	n.server = newServer(c)
-}
-
-func listen(t *testing.T, handler http.Handler) (url string) {
-	listener := httptest.NewServer(handler)
-	t.Cleanup(func() {
-		listener.CloseClientConnections()
-		listener.Close()
+		registry := l.lab.Registry()
+		l.guest = guest.New(guest.Config{Node: "guest", Registry: registry, Dial: l.dial, Log: slog.New(slog.DiscardHandler)})
+		l.passer = NewPasser(l.guest, l.lab.Keyring(registry, "guest"), math.MaxInt)
+		l.standIn, l.second = l.open(Config{Node: "stand-in"}, tokens), l.open(Config{Node: "second"}, tokens)
+		l.own = l.open(Config{Node: "guest", Wrote: l.guest.Wrote, HasShown: l.guest.HasShown}, tokens)
+		l.own.mesh.catchingUp.Store(true)
+		l.own.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r = l.passer.Serve(w, r, l.own.server); r != nil {
+				l.own.ServeHTTP(w, r)
+			}
+		})
+		l.guest.Begin(false)
+		defer time.Sleep(time.Minute) // for greetings and packets to end
+		defer l.guest.End()
+		test(t, l)
 	})
-	return listener.URL
+}
+
+func (l *guestLab) open(c Config, tokens map[string]string) *labNode {
+	n, registry := &labNode{t: l.t, mesh: new(fakeMesh), token: tokens[c.Node]}, l.lab.Registry()
+	c.Store = must(store.Open(store.Options{FS: disktest.New(), Dir: "/data", Node: c.Node, Signers: registry}))
+	l.t.Cleanup(func() { _ = c.Store.Close() })
+	c.Queries, c.Mesh, c.Registry, c.Keyring = query.New(c.Store), n.mesh, registry, l.lab.Keyring(registry, c.Node)
+	c.Collector = retention.NewCollector(c.Store, c.Queries, registry.Policy, slog.Default())
+	n.server = newServer(c)
+	n.handler = n.server
+	return n
 }
 
 func (l *guestLab) dial(_ context.Context, to identity.Node) (net.Conn, error) {
-	if l.dead.Load() == to.Name {
+	peer := l.standIn
+	if to.Name == "second" {
+		peer = l.second
+		time.Sleep(time.Millisecond)
+	}
+	if peer.dead.Load() {
 		return nil, net.ErrClosed
 	}
-	self, _ := l.guest.Registry.View().Node("n0")
+	self, _ := l.guest.Registry.View().Node("guest")
 	near, far := net.Pipe()
-	go l.peers[to.Name].server.ServeGuest(l.t.Context(), far, self)
-	return near, nil
+	go peer.ServeGuest(l.t.Context(), far, self)
+	if l.line != nil {
+		near = l.line(near)
+	}
+	return &mortalConn{near, &peer.dead}, nil
 }
 
-// standIn returns the peer that calls go to.
-func (l *guestLab) standIn() *testNode {
-	l.t.Helper()
-	if !l.guest.CanPass(l.t.Context(), true) {
-		l.t.Fatal("it has no stand-in")
+type mortalConn struct {
+	net.Conn
+	dead *atomic.Bool
+}
+
+func (c *mortalConn) Write(p []byte) (int, error) {
+	if c.dead.Load() {
+		_ = c.Close()
 	}
-	return l.peers[l.guest.StandIn()]
+	return c.Conn.Write(p)
+}
+
+func (n *labNode) do(ctx context.Context, method, path string, body io.Reader) rawReply {
+	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, path, body)
+	r.Header.Set("Authorization", "Bearer "+n.token)
+	n.handler.ServeHTTP(w, r)
+	return replyOf(w.Result())
+}
+
+func (n *labNode) get(path string) rawReply { return n.do(n.t.Context(), http.MethodGet, path, nil) }
+
+func (n *labNode) post(request string) rawReply {
+	return n.do(n.t.Context(), http.MethodPost, PublishPath, strings.NewReader(request))
+}
+
+func batchRequestOf(items []string) string { return `{"claims":[` + strings.Join(items, ",") + `]}` }
+
+func (n *labNode) batch(items []string) rawReply {
+	return n.do(n.t.Context(), http.MethodPost, PublishPath+"/batch", strings.NewReader(batchRequestOf(items)))
+}
+
+// publish returns the id of a claim that the node must take.
+func (n *labNode) publish(request string) string {
+	n.t.Helper()
+	reply := n.post(request)
+	if reply.status/100 != 2 {
+		n.t.Fatalf("%s got %s", request, reply.text)
+	}
+	return reply.json["id"].(string)
+}
+
+// sighting is a request to observe, with any more fields as pairs of name and text.
+func sighting(subject string, more ...string) string {
+	request := fmt.Sprintf(`{"kind":"observe","subject":%q,"verdict":"real"`, subject)
+	for pair := range slices.Chunk(more, 2) {
+		request += fmt.Sprintf(",%q:%q", pair[0], pair[1])
+	}
+	return request + "}"
+}
+
+func sightings(n, bodyBytes int) (requests []string) {
+	for i := range n {
+		requests = append(requests, sighting(fmt.Sprint("crash ", i), "body", strings.Repeat("x", bodyBytes)))
+	}
+	return requests
+}
+
+func onParent(kind, parent string) string {
+	return fmt.Sprintf(`{"kind":%q,"parents":[%q]}`, kind, parent)
+}
+
+func wantVia(t *testing.T, r rawReply, status int, via string) {
+	t.Helper()
+	if got := r.header.Get(client.ViaHeader); r.status != status || got != via {
+		t.Errorf("got %d via %q, want %d via %q: %.300s", r.status, got, status, via, r.text)
+	}
 }
 
 // A cut spares only the claims of the agents of the node that a spell names.
 func TestAStandInNotesDatesUnderTheAgentsNode(t *testing.T) {
-	l := newGuestLab(t)
-	peer := l.standIn()
-	l.publish(l.ann, observe("passed", "real"))
-	peer.publish(peer.ann, observe("direct", "real"))
-	spells := peer.server.Collector.Dates().Tell().Spells
-	if len(spells) != 2 || spells[0].Node != "n0" || spells[1].Node != peer.server.Node {
-		t.Errorf("its spells are %+v", spells)
-	}
+	inGuestLab(t, func(t *testing.T, l *guestLab) {
+		l.own.publish(sighting("passed"))
+		l.standIn.publish(sighting("direct"))
+		if spells := l.standIn.Collector.Dates().Tell().Spells; len(spells) != 2 || spells[0].Node != "guest" || spells[1].Node != "stand-in" {
+			t.Errorf("its spells are %+v", spells)
+		}
+	})
 }

@@ -44,10 +44,8 @@ func (o *outbox) Write(p []byte) (int, error) {
 	n, _ := o.first.Write(p[:min(len(p), chunkBytes-o.first.Len())])
 	for n < len(p) {
 		if len(o.rest) == 0 || len(o.rest[len(o.rest)-1]) == chunkBytes {
-			if o.Budget != nil {
-				if err := o.Grow(min(o.cost()+chunkBytes, o.Budget.Most)); err != nil { // so one that is alone always fits
-					return 0, err
-				}
+			if err := o.payFor(int(o.cost()) + chunkBytes); err != nil {
+				return 0, err
 			}
 			o.rest = append(o.rest, chunks.Get().(*[chunkBytes]byte)[:0])
 		}
@@ -57,6 +55,14 @@ func (o *outbox) Write(p []byte) (int, error) {
 	}
 	o.bytes += n
 	return n, nil
+}
+
+// payFor pays for so many bytes in all, but no more than an agent may have, so one that is alone always fits.
+func (o *outbox) payFor(bytes int) error {
+	if o.Budget == nil {
+		return nil
+	}
+	return o.Grow(min(int64(bytes), o.Budget.Most))
 }
 
 func (o *outbox) cost() int64 { return int64(len(o.rest)) * chunkBytes }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
@@ -55,7 +56,7 @@ func NewPasser(g *guest.Guest, keyring *identity.Keyring, connections int) *Pass
 
 // A routeMatch is given to the routes in place of a writer. It stays empty for a call that is not passed.
 type routeMatch struct {
-	recorder
+	http.ResponseWriter
 	pattern, id string
 }
 
@@ -76,7 +77,7 @@ func (p *Passer) Serve(w http.ResponseWriter, r *http.Request, own *Server) (lef
 	if r.URL.Path == "/readyz" && r.URL.Query().Get("via") == "true" && mayPass && p.serveReadiness(newCall(w, r), peers) {
 		return nil
 	}
-	match := &routeMatch{recorder: recorder{header: http.Header{}}}
+	match := &routeMatch{ResponseWriter: &recorder{header: http.Header{}, send: func(guest.Answer) error { return nil }}}
 	if p.routes.ServeHTTP(match, r.WithContext(r.Context())); match.pattern == "" || r.Method == http.MethodHead {
 		return r
 	}
@@ -177,6 +178,8 @@ func notPassed(err error) error {
 		return nil
 	} else if errors.Is(err, guest.ErrBusy) {
 		return refuse(client.ProblemOverloaded, "%v", guest.ErrBusy)
+	} else if overShare, ok := errors.AsType[*limit.Refusal](err); ok {
+		return overShare
 	}
 	r := refuse(client.ProblemCatchingUp, "this node is catching up, and %v; try again", err)
 	r.Reason = withoutReady(err.Error())
@@ -206,14 +209,14 @@ func (p *Passer) read(c *call, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	answer, err := p.guest.Read(ctx, callOf(c, question), id)
+	c.out.Share = p.limits.replies.ShareOf(c.caller())
+	answer, err := p.guest.Read(ctx, callOf(c, question), id, guest.Hooks{Pay: c.out.payFor})
 	if err != nil {
 		return notPassed(err)
 	}
 	if err := c.checkToken(); err != nil {
 		return err
 	}
-	c.out.Share = p.limits.replies.ShareOf(c.caller())
 	return c.relay(&answer)
 }
 
@@ -239,10 +242,16 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	answer, err := p.guest.Publish(ctx, callOf(c, request), publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent))
-	if err == nil {
+	hooks := guest.Hooks{Sign: publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent)}
+	if batch {
+		hooks.Stream = c.relayResults
+	}
+	switch answer, err := p.guest.Publish(ctx, callOf(c, request), hooks); {
+	case c.started:
+		return true, err
+	case err == nil:
 		return true, c.relay(&answer)
-	} else if !open || errors.Is(err, guest.ErrSigned) || errors.Is(err, guest.ErrBusy) {
+	case !open || errors.Is(err, guest.ErrSigned) || guest.IsOwn(err):
 		return true, notPassed(err)
 	}
 	return false, nil
@@ -281,26 +290,4 @@ func (p *Passer) draftsOf(request []byte, batch bool) (drafts []publish.Draft, e
 		err = add(request)
 	}
 	return drafts, err
-}
-
-// relay sends a stand-in's answer on. It takes no header from the peer but those of coverage, and the wait before a retry.
-func (c *call) relay(answer *guest.Answer) error {
-	if _, err := c.out.Write(answer.Body); err != nil {
-		return err
-	}
-	header, mediaType := c.writer.Header(), jsonType
-	for name, value := range map[string]string{
-		client.ViaHeader: answer.Via, client.ConnectedHeader: answer.Connected, client.SyncedAtHeader: answer.SyncedAt,
-		"Retry-After": answer.RetryAfter, "Content-Length": strconv.Itoa(len(answer.Body)),
-	} {
-		if value != "" && !bytes.ContainsFunc([]byte(value), func(r rune) bool { return r < ' ' }) {
-			header.Set(name, value)
-		}
-	}
-	if answer.Status >= http.StatusBadRequest {
-		mediaType = problemType
-	}
-	answer.Body = nil
-	c.start(answer.Status, mediaType)
-	return c.out.sendTo(c)
 }

@@ -34,7 +34,8 @@ type visit struct {
 	node  identity.Node
 	agent claim.EnrolmentID
 	via   string
-	// received is when it came. clock is what the guest's clock read no later than that.
+	send  func(guest.Answer) error
+	// received is when it began to come. clock is what the guest's clock read no later than that.
 	received, clock time.Time
 }
 
@@ -44,13 +45,17 @@ type visitKey struct{}
 func (s *server) ServeGuest(ctx context.Context, conn net.Conn, from identity.Node) {
 	share := s.limits.guests.ShareOf(from.Name)
 	if share.Grow(1) != nil {
-		_ = conn.Close()
+		guest.TurnAway(conn)
 		return
 	}
 	defer share.Release()
-	guest.Serve(ctx, conn, func(ctx context.Context, r *guest.Request, sign publish.Sign) guest.Reply {
-		v := &visit{Guest: publish.Guest{Sign: sign, Age: time.Duration(r.GuestFor) * time.Microsecond}, node: from, via: s.Node, received: time.Now(), clock: r.Clock}
-		reply := guest.Reply{WrongClock: r.Clock.Sub(s.Mesh.Now()).Abs() > clocks.Tolerance}
+	guest.Serve(ctx, conn, func(ctx context.Context, r *guest.Request, caller guest.Caller) guest.Reply {
+		v := &visit{
+			Guest: publish.Guest{Sign: caller.Sign, Age: time.Duration(r.GuestFor) * time.Microsecond},
+			node:  from, via: s.Node, send: caller.Send, received: caller.Began, clock: r.Clock,
+		}
+		labTime := s.Mesh.Now().Add(-time.Since(caller.Began))
+		reply := guest.Reply{WrongClock: r.Clock.Sub(labTime).Abs() > clocks.Tolerance}
 		if err := s.host(ctx, r, v, &reply); err != nil {
 			return guest.Reply{Declined: withoutReady(err.Error()), WrongClock: reply.WrongClock}
 		}
@@ -110,18 +115,18 @@ func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answe
 	if err != nil {
 		return answer, err
 	}
-	w := &recorder{header: http.Header{}}
+	w := &recorder{header: http.Header{}, send: v.send}
 	if _, pattern := s.mux.Handler(request); !slices.Contains(passed, pattern) || !s.record(w, request) {
-		w = &recorder{header: w.header}
-		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and cannot pass this call, or a reply of over %d MiB", guest.MaxReply>>20))
+		if w.sent {
+			return answer, errors.New("its reply broke off")
+		}
+		w = &recorder{header: w.header, send: v.send}
+		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and cannot pass this call"))
 	}
 	if w.status >= http.StatusInternalServerError {
 		err = s.mayHost(v.node) // another may do better
 	}
-	return guest.Answer{
-		Status: w.status, Connected: w.header.Get(client.ConnectedHeader), SyncedAt: w.header.Get(client.SyncedAtHeader),
-		RetryAfter: w.header.Get("Retry-After"), Body: w.body.Bytes(),
-	}, err
+	return w.part(), err
 }
 
 // record reports whether a reply is whole. Like the HTTP server, it survives a handler's panic.
@@ -135,11 +140,13 @@ func (s *server) record(w *recorder, r *http.Request) (whole bool) {
 	return true
 }
 
-// A recorder keeps a reply, up to guest.MaxReply.
+// A recorder keeps one part of a reply, and sends it on when more comes. So a handler holds its shares until the line has taken its reply, as for any caller.
 type recorder struct {
 	header http.Header
 	status int
-	body   bytes.Buffer
+	body   []byte
+	send   func(guest.Answer) error
+	sent   bool
 }
 
 func (w *recorder) Header() http.Header    { return w.header }
@@ -147,10 +154,22 @@ func (w *recorder) WriteHeader(status int) { w.status = status }
 func (w *recorder) Flush()                 {}
 
 func (w *recorder) Write(p []byte) (int, error) {
-	if w.body.Len()+len(p) > guest.MaxReply {
-		return 0, errors.New("the reply is too large to pass")
+	if len(w.body) > 0 && len(w.body)+len(p) > guest.PartBytes {
+		w.sent = true
+		if err := w.send(w.part()); err != nil {
+			return 0, err
+		}
+		w.body = w.body[:0]
 	}
-	return w.body.Write(p)
+	w.body = append(w.body, p...)
+	return len(p), nil
+}
+
+func (w *recorder) part() guest.Answer {
+	return guest.Answer{
+		Status: w.status, Connected: w.header.Get(client.ConnectedHeader), SyncedAt: w.header.Get(client.SyncedAtHeader),
+		RetryAfter: w.header.Get("Retry-After"), Body: w.body,
+	}
 }
 
 // await returns errBehind unless something comes to hold within syncWithin.

@@ -9,8 +9,8 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 )
 
-// Level is the feature level from which a release can stand in. The lab need not have reached it.
-const Level = 5
+// Level is the feature level from which a release can stand in for this one, or pass calls to it. The lab need not have reached it.
+const Level = 6
 
 const (
 	// A search greets so many nodes, drawn at random. Those that answer first are near and have time, so they are used first.

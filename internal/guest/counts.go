@@ -1,6 +1,8 @@
 package guest
 
 import (
+	"errors"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -15,6 +17,15 @@ type Count struct {
 	Open       float64 `json:"open_count,omitzero"`
 	Joined     float64 `json:"joined_count,omitzero"`
 	JoinedOpen float64 `json:"joined_open_count,omitzero"`
+}
+
+// CheckUncounted refuses the result of a publish that has a count, since no second peer confirms those.
+func CheckUncounted(result []byte) error {
+	counts, err := countsIn(result, "")
+	if len(counts) > 0 {
+		return errors.New("it gives a count with a publish")
+	}
+	return err
 }
 
 // countsIn returns the counts in a reply, however deep. It goes by the names of fields, so that no call can be left out.

@@ -191,7 +191,7 @@ func (g *Guest) CanPass(ctx context.Context, read bool) bool {
 }
 
 // Read returns a stand-in's answer, once a second peer has confirmed its counts. id is the one in the call's path, if any.
-func (g *Guest) Read(ctx context.Context, call Call, id string) (Answer, error) {
+func (g *Guest) Read(ctx context.Context, call Call, id string, hooks Hooks) (Answer, error) {
 	denials := 0
 	return g.pass(ctx, func(p *peer) (answer Answer, next retry, err error) {
 		g.mu.Lock()
@@ -199,7 +199,11 @@ func (g *Guest) Read(ctx context.Context, call Call, id string) (Answer, error) 
 			call.ShownAgo = max(1, time.Since(g.shownAt).Microseconds())
 		}
 		g.mu.Unlock()
-		answer, counts, err := g.call(ctx, p, call, id, nil)
+		answer, err = g.call(ctx, p, call, hooks)
+		if err != nil {
+			return answer, onAnother, err
+		}
+		counts, err := countsIn(answer.Body, id)
 		if err != nil {
 			return answer, onAnother, err
 		}
@@ -224,26 +228,26 @@ func (g *Guest) Read(ctx context.Context, call Call, id string) (Answer, error) 
 	})
 }
 
-// Publish returns a stand-in's answer to a call whose claims sign checks and signs.
-func (g *Guest) Publish(ctx context.Context, call Call, sign publish.Sign) (Answer, error) {
+// Publish returns a stand-in's answer to a call that brings claims.
+func (g *Guest) Publish(ctx context.Context, call Call, hooks Hooks) (Answer, error) {
+	sign := hooks.Sign
 	return g.pass(ctx, func(p *peer) (Answer, retry, error) {
 		var signed []*write
-		answer, counts, err := g.call(ctx, p, call, "", func(claims []publish.Unsigned) (signatures []sig.Signature, err error) {
+		hooks.Sign = func(claims []publish.Unsigned) (signatures []sig.Signature, err error) {
 			if signatures, err = sign(claims); err == nil {
 				signed, err = g.noteSigned(p, claims, signatures)
 			}
 			return signatures, err
-		})
-		if err == nil && len(counts) > 0 {
-			err = errors.New("it gives a count with a publish")
+		}
+		answer, err := g.call(ctx, p, call, hooks)
+		if err == nil && !answer.More {
+			err = CheckUncounted(answer.Body)
 		}
 		switch refused := answer.Status/100 == 4; {
-		case errors.Is(err, ErrBusy):
-			return answer, never, err
-		case err != nil && signed == nil:
+		case err != nil && signed == nil && !hooks.streams(&answer):
 			return answer, onAnother, err
 		case err != nil: // a request with no time of its own would make a second claim on another
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && !IsOwn(err) {
 				g.drop(p, err)
 			}
 			err = fmt.Errorf("%w, so %w", err, ErrSigned)
@@ -272,7 +276,7 @@ func (g *Guest) noteSigned(p *peer, claims []publish.Unsigned, signatures []sig.
 	if signed := g.remember(writes, &p.holder); signed != nil {
 		return signed, nil
 	}
-	return nil, ErrBusy
+	return nil, Own(ErrBusy)
 }
 
 // retry says what follows a failed attempt.
@@ -299,7 +303,10 @@ func (g *Guest) pass(ctx context.Context, attempt func(*peer) (Answer, retry, er
 		if err == nil {
 			return answer, nil
 		}
-		if failure = fmt.Errorf("its call to %s failed: %w", p.node.Name, err); next == never || ctx.Err() != nil {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) { // its beats go on while its disk hangs
+			g.drop(p, ctx.Err())
+		}
+		if failure = fmt.Errorf("its call to %s failed: %w", p.node.Name, err); next == never || IsOwn(err) || ctx.Err() != nil {
 			break
 		} else if next == onAnother {
 			g.drop(p, err)
@@ -318,32 +325,25 @@ func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
 			return err
 		}
 		if len(records) > 0 {
-			if _, err := g.ask(ctx, p, Request{Records: records}, nil); err != nil {
+			if _, err := g.ask(ctx, p, Request{Records: records}, Hooks{}); err != nil {
 				return err
 			}
 		}
 		p.told.Store(view)
 	}
 	return g.offer(ctx, &p.holder, func(writes []Write) error {
-		_, err := g.ask(ctx, p, Request{Writes: writes}, nil)
+		_, err := g.ask(ctx, p, Request{Writes: writes}, Hooks{})
 		return err
 	})
 }
 
-// call returns a peer's answer, and the counts in it.
-func (g *Guest) call(ctx context.Context, p *peer, call Call, id string, sign publish.Sign) (Answer, []Count, error) {
+func (g *Guest) call(ctx context.Context, p *peer, call Call, hooks Hooks) (Answer, error) {
 	g.passed.Store(true)
-	reply, err := g.ask(ctx, p, Request{Call: &call}, sign)
-	if err != nil {
-		return Answer{}, nil, err
+	reply, err := g.ask(ctx, p, Request{Call: &call}, hooks)
+	if class := reply.Answer.Status / 100; err == nil && class != 2 && class != 4 && class != 5 {
+		err = fmt.Errorf("it answers with the status %d", reply.Answer.Status)
 	}
-	answer := reply.Answer
-	if class := answer.Status / 100; class != 2 && class != 4 && class != 5 {
-		return Answer{}, nil, fmt.Errorf("it answers with the status %d", answer.Status)
-	}
-	answer.Via = p.node.Name
-	counts, err := countsIn(answer.Body, id)
-	return answer, counts, err
+	return reply.Answer, err
 }
 
 // confirm has a second peer check a stand-in's counts.
@@ -356,7 +356,7 @@ func (g *Guest) confirm(ctx context.Context, standIn *peer, counts []Count) erro
 		if p == nil {
 			break
 		}
-		switch reply, err := g.ask(ctx, p, Request{Shown: counts}, nil); {
+		switch reply, err := g.ask(ctx, p, Request{Shown: counts}, Hooks{}); {
 		case err != nil && ctx.Err() != nil:
 			return err
 		case err != nil:

@@ -84,8 +84,8 @@ func newGuest(t *testing.T) (*Guest, []*fake) {
 	registry := lab.Registry()
 	g := New(Config{Node: "guest", Registry: registry, Log: slog.New(slog.DiscardHandler), Dial: func(_ context.Context, n identity.Node) (net.Conn, error) {
 		near, far := net.Pipe()
-		go Serve(t.Context(), far, func(ctx context.Context, r *Request, sign publish.Sign) Reply {
-			reply := byName[n.Name].handle(ctx, r, sign)
+		go Serve(t.Context(), far, func(ctx context.Context, r *Request, from Caller) Reply {
+			reply := byName[n.Name].handle(ctx, r, from.Sign)
 			reply.Process, reply.Summary = uint64(n.Name[0]), registry.View().Summary()
 			return reply
 		})
@@ -105,13 +105,13 @@ func newGuest(t *testing.T) (*Guest, []*fake) {
 }
 
 func read(t *testing.T, g *Guest) (Answer, error) {
-	return g.Read(t.Context(), Call{Method: http.MethodGet}, "")
+	return g.Read(t.Context(), Call{Method: http.MethodGet}, "", Hooks{})
 }
 
 func publishText(t *testing.T, g *Guest, payload string) error {
-	_, err := g.Publish(t.Context(), Call{Method: http.MethodPost, Body: []byte(payload)}, func(claims []publish.Unsigned) ([]sig.Signature, error) {
+	_, err := g.Publish(t.Context(), Call{Method: http.MethodPost, Body: []byte(payload)}, Hooks{Sign: func(claims []publish.Unsigned) ([]sig.Signature, error) {
 		return make([]sig.Signature, len(claims)), nil
-	})
+	}})
 	return err
 }
 
@@ -197,5 +197,15 @@ func TestEveryCountWithAnIDIsFound(t *testing.T) {
 	}
 	if _, err := countsIn([]byte(`{"id":"f","count":1,"count":9}`), ""); err == nil {
 		t.Error("it takes a reply that readers would differ on")
+	}
+}
+
+// It would take the first part of a long answer for all of it.
+func TestAGuestOfAnEarlierReleaseIsDeclined(t *testing.T) {
+	near, far := net.Pipe()
+	go Serve(t.Context(), far, func(context.Context, *Request, Caller) Reply { return Reply{Process: 1} })
+	l := &link{conn: near, silence: maxSilence}
+	if reply, err := l.exchange(Request{}); err != nil || reply.Declined == "" {
+		t.Errorf("its greeting got %+v, %v", reply, err)
 	}
 }

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"fmt"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -10,6 +11,8 @@ import (
 
 // A Request is what a guest asks of a peer. It has at most one of Call, Writes and Shown. One with no Process is a greeting.
 type Request struct {
+	// Level is the guest's.
+	Level int `json:"level"`
 	// Process is that of the peer's greeting. Any other declines, since it may lack what that one was given.
 	Process uint64 `json:"process,omitzero"`
 	// Clock is the guest's, as it sends this.
@@ -46,9 +49,12 @@ type Write struct {
 }
 
 // A Reply answers a Request, unless it has Unsigned. The guest then sends their signatures, and gets another.
+// A long Answer takes several.
 type Reply struct {
 	// Declined says why the peer cannot serve this guest now.
 	Declined string `json:"declined,omitempty"`
+	// Busy says that it declines only this connection, and has not read the request.
+	Busy bool `json:"busy,omitzero"`
 	// Process and Summary, which is that of the peer's records, answer a greeting.
 	Process uint64 `json:"process,omitzero"`
 	Summary []byte `json:"summary,omitempty"`
@@ -60,6 +66,13 @@ type Reply struct {
 	Answer   Answer             `json:"answer,omitzero"`
 }
 
+func (r *Reply) refusal() error {
+	if r.Declined == "" {
+		return nil
+	}
+	return fmt.Errorf("it declines: %.200s", r.Declined)
+}
+
 // An Answer is the HTTP reply to a Call. Connected, SyncedAt and RetryAfter are its headers.
 type Answer struct {
 	Status     int    `json:"status"`
@@ -67,6 +80,8 @@ type Answer struct {
 	SyncedAt   string `json:"synced_at"`
 	RetryAfter string `json:"retry_after,omitempty"`
 	Body       []byte `json:"body"`
+	// More is set if the body goes on in the next Reply.
+	More bool `json:"more,omitzero"`
 	// Via names the stand-in. The guest fills it in.
 	Via string `json:"-"`
 }

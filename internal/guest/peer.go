@@ -3,7 +3,6 @@ package guest
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,11 +10,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/publish"
 )
 
-// A guest has at most mostLinks calls under way with one peer, and keeps mostIdle links for later ones.
-const mostLinks, mostIdle = 256, 32
+// A guest has at most mostLinks calls under way with one peer, or down to fewestLinks if that is busy. It keeps mostIdle links for later ones.
+const mostLinks, fewestLinks, mostIdle = 256, 8, 32
 
 // A peer is one process of a node that was ready when it was greeted.
 type peer struct {
@@ -23,6 +23,8 @@ type peer struct {
 	node    identity.Node
 	process uint64
 	links   *semaphore.Weighted
+	// givenUp counts the links for which it had no room.
+	givenUp atomic.Int64
 	// wrongClock is that of its last Reply.
 	wrongClock atomic.Bool
 	// summary is that of its records as it was greeted. told is the guest's view that it has been given since, if any.
@@ -37,7 +39,7 @@ type peer struct {
 // greet returns a node as a peer, if it will serve.
 func (g *Guest) greet(ctx context.Context, node identity.Node) (*peer, error) {
 	p := &peer{holder: newHolder(false), node: node, links: semaphore.NewWeighted(mostLinks)}
-	reply, err := g.ask(ctx, p, Request{KeptDisk: g.keptDisk.Load()}, nil)
+	reply, err := g.ask(ctx, p, Request{KeptDisk: g.keptDisk.Load()}, Hooks{})
 	if err != nil {
 		p.hangUp()
 		return nil, err
@@ -46,43 +48,72 @@ func (g *Guest) greet(ctx context.Context, node identity.Node) (*peer, error) {
 	return p, nil
 }
 
-// ask makes one request. If the peer wants claims signed, it may ask sign once.
-func (g *Guest) ask(ctx context.Context, p *peer, r Request, sign publish.Sign) (reply Reply, err error) {
+// ask makes one request, once the peer has room for it.
+func (g *Guest) ask(ctx context.Context, p *peer, r Request, hooks Hooks) (reply Reply, err error) {
 	if !g.Registry.Heard().Admits(p.node.Enrolment) { // its links may be from before that
 		return reply, identity.ErrNotAdmitted
 	}
-	if err := p.links.Acquire(ctx, 1); err != nil {
-		return reply, err
-	}
-	defer p.links.Release(1)
-	l := p.takeIdle()
-	if l == nil {
-		l = new(link)
-		if l.conn, err = g.Dial(ctx, p.node); err != nil {
+	for {
+		if err := p.links.Acquire(ctx, 1); err != nil {
 			return reply, err
 		}
-	}
-	stop := context.AfterFunc(ctx, l.close)
-	r.Process, r.Clock, r.GuestFor = p.process, time.Now(), g.Age().Microseconds()
-	reply, err = l.exchange(r)
-	if err == nil && len(reply.Unsigned) > 0 {
-		reply, err = l.answerWithSignatures(reply.Unsigned, sign)
-	}
-	if !stop() || err != nil || !p.keepIdle(l) {
-		l.close()
+		reply, err = g.askOnALink(ctx, p, r, hooks)
+		if reply.Busy && p.givenUp.Add(1) <= mostLinks-fewestLinks { // so the guest comes down to the links that the peer allows
+			continue
+		}
+		p.links.Release(1)
+		if !reply.Busy || pause.For(ctx, shortWait) != nil {
+			break
+		}
 	}
 	if err != nil {
 		return reply, err
 	}
-	if p.wrongClock.Store(reply.WrongClock); reply.Declined != "" {
-		return reply, fmt.Errorf("it declines: %.200s", reply.Declined)
-	}
-	return reply, nil
+	p.wrongClock.Store(reply.WrongClock)
+	return reply, reply.refusal()
 }
 
+func (g *Guest) askOnALink(ctx context.Context, p *peer, r Request, hooks Hooks) (reply Reply, err error) {
+	l := p.takeIdle()
+	if l == nil {
+		l = &link{silence: maxSilence}
+		if l.conn, err = g.Dial(ctx, p.node); err != nil {
+			return reply, err
+		}
+	}
+	stop := sync.OnceValue(context.AfterFunc(ctx, l.close))
+	r.Level, r.Process, r.Clock, r.GuestFor = Level, p.process, time.Now(), g.Age().Microseconds()
+	reply, err = l.exchange(r)
+	if err == nil && len(reply.Unsigned) > 0 {
+		reply, err = l.answerWithSignatures(reply.Unsigned, hooks.Sign)
+	}
+	if reply.Answer.Via = p.node.Name; err == nil && reply.Answer.More {
+		if hooks.streams(&reply.Answer) { // its claims are stored, so a deadline would only have them sent again
+			stop()
+		}
+		err = l.takeRest(&reply.Answer, hooks)
+	}
+	if !stop() || err != nil || reply.Busy || !p.keepIdle(l) {
+		l.close()
+	}
+	return reply, err
+}
+
+// exchange listens while it sends, since only the peer's beats tell a narrow line from a dead one.
 func (l *link) exchange(message any) (reply Reply, err error) {
-	if err = l.send(message); err == nil {
-		err = l.receive(&reply, maxSilence)
+	frame, err := frameOf(message)
+	if err != nil {
+		return reply, err
+	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() {
+		if l.write(frame) != nil {
+			l.close()
+		}
+	})
+	if err = l.receive(&reply); err != nil || reply.Busy {
+		l.close()
 	}
 	return reply, err
 }
@@ -108,7 +139,7 @@ func (p *peer) takeIdle() *link {
 	for len(p.idle) > 0 {
 		l := p.idle[len(p.idle)-1]
 		p.idle = p.idle[:len(p.idle)-1]
-		if time.Since(l.usedAt) < idleTime/2 {
+		if time.Since(l.usedAt) < patience/2 {
 			return l
 		}
 		l.close()

@@ -63,7 +63,7 @@ func TestAStandInServesOnlyANodesOwnAgents(t *testing.T) {
 		method, uri, _ := strings.Cut(c.call, " ")
 		var answer guest.Answer
 		eventually(t, func() (err error) {
-			answer, err = g.Read(ctx, guest.Call{Agent: c.agent, Method: method, URI: []byte(uri)}, "")
+			answer, err = g.Read(ctx, guest.Call{Agent: c.agent, Method: method, URI: []byte(uri)}, "", guest.Hooks{})
 			return err
 		})
 		if answer.Status != c.want {
