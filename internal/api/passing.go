@@ -207,6 +207,9 @@ func (p *Passer) read(c *call, id string) error {
 			return err
 		}
 	}
+	if err := c.checkBeforePassing(question); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
 	c.out.Share = p.limits.replies.ShareOf(c.caller())
@@ -237,6 +240,9 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 		return true, err
 	}
 	drafts, err := p.draftsOf(request, batch)
+	if err == nil {
+		err = c.checkBeforePassing(request)
+	}
 	if err != nil {
 		return true, err
 	}
