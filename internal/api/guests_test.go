@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/identity"
@@ -59,7 +60,7 @@ func inGuestLab(t *testing.T, test func(*testing.T, *guestLab)) {
 		}
 		registry := l.lab.Registry()
 		l.guest = guest.New(guest.Config{Node: "guest", Registry: registry, Dial: l.dial, Log: slog.New(slog.DiscardHandler)})
-		l.passer = NewPasser(l.guest, l.lab.Keyring(registry, "guest"), math.MaxInt)
+		l.passer = NewPasser(l.guest, l.lab.Keyring(registry, "guest"), limit.NewAllowances(0, 0), math.MaxInt)
 		l.standIn, l.second = l.open(Config{Node: "stand-in"}, tokens), l.open(Config{Node: "second"}, tokens)
 		l.own = l.open(Config{Node: "guest", Wrote: l.guest.Wrote, HasShown: l.guest.HasShown}, tokens)
 		l.own.mesh.catchingUp.Store(true)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/guest"
@@ -40,11 +41,13 @@ type Passer struct {
 	keyring *identity.Keyring
 	routes  *http.ServeMux // for its patterns alone
 	limits  limits
+	// allowances are those of the node's own Server too.
+	allowances *limit.Allowances
 }
 
 // NewPasser returns the Passer of a node that takes so many connections.
-func NewPasser(g *guest.Guest, keyring *identity.Keyring, connections int) *Passer {
-	p := &Passer{guest: g, keyring: keyring, routes: http.NewServeMux(), limits: newLimits(connections, runtime.GOMAXPROCS(0))}
+func NewPasser(g *guest.Guest, keyring *identity.Keyring, allowances *limit.Allowances, connections int) *Passer {
+	p := &Passer{guest: g, keyring: keyring, allowances: allowances, routes: http.NewServeMux(), limits: newLimits(connections, runtime.GOMAXPROCS(0))}
 	for _, pattern := range passed {
 		p.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			match := w.(*routeMatch)
@@ -227,7 +230,10 @@ func (p *Passer) read(c *call, id string) error {
 func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	most := int64(maxClaimBytes)
 	if batch {
-		most = guest.MaxBody
+		most = guest.MaxBody + 1
+	}
+	if err := p.allowances.Spend(c.caller(), 0); err != nil {
+		return true, err
 	}
 	const copies = 3 // as it came, as drafts and as sealed
 	body, err := p.limits.openBody(c, most, copies)
@@ -235,9 +241,11 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 		return true, err
 	}
 	defer body.release()
-	request, err := c.readAndKeep(body)
+	request, err := c.readAndKeep(io.LimitReader(body, guest.MaxBody+1))
 	if err != nil {
 		return true, err
+	} else if len(request) > guest.MaxBody { // its length was not declared
+		return false, nil
 	}
 	drafts, err := p.draftsOf(request, batch)
 	if err == nil {
@@ -248,7 +256,7 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	hooks := guest.Hooks{Sign: publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent)}
+	hooks := guest.Hooks{Sign: p.signerOf(c, drafts)}
 	if batch {
 		hooks.Stream = c.relayResults
 	}
@@ -263,15 +271,35 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	return false, nil
 }
 
-// readAndKeep reads a call's whole body, and leaves it to be read again if the call is not passed after all.
+// signerOf takes what it signs from the agent's allowance.
+func (p *Passer) signerOf(c *call, drafts []publish.Draft) publish.Sign {
+	sign := publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent)
+	return func(claims []publish.Unsigned) ([]sig.Signature, error) {
+		signatures, err := sign(claims)
+		if err != nil {
+			return nil, err
+		}
+		size := 0
+		for i, u := range claims {
+			size += len(u.Payload) + len(signatures[i])
+		}
+		return signatures, guest.Own(p.allowances.Spend(c.caller(), size))
+	}
+}
+
+// readAndKeep reads a call's body, or the start of it, and leaves that to be read again if the call is not passed after all.
 func (c *call) readAndKeep(body io.Reader) ([]byte, error) {
 	text, err := io.ReadAll(body)
 	if err != nil {
 		c.failed = err
 		return nil, err
 	}
+	var again io.Reader = bytes.NewReader(text)
+	if !c.drained {
+		again = io.MultiReader(again, c.request.Body)
+	}
 	c.request = c.request.WithContext(c.Context)
-	c.request.Body = io.NopCloser(bytes.NewReader(text))
+	c.request.Body = io.NopCloser(again)
 	return text, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/api"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
@@ -33,8 +34,8 @@ type gateState struct {
 	opened  chan struct{} // closed when the gate next opens
 }
 
-func newGate(away *guest.Guest, keyring *identity.Keyring) *gate {
-	g := &gate{registry: away.Registry, guest: away, passer: api.NewPasser(away, keyring, httpserver.ConnectionLimit())}
+func newGate(away *guest.Guest, keyring *identity.Keyring, allowances *limit.Allowances) *gate {
+	g := &gate{registry: away.Registry, guest: away, passer: api.NewPasser(away, keyring, allowances, httpserver.ConnectionLimit())}
 	g.shut("the node is opening its store")
 	return g
 }
