@@ -22,6 +22,7 @@ import (
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
+	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -93,7 +94,7 @@ func (l *guestLab) dial(_ context.Context, to identity.Node) (net.Conn, error) {
 		peer = l.second
 		time.Sleep(time.Millisecond)
 	}
-	if peer.dead.Load() {
+	if peer.dead.Load() || to.Name == "holder" {
 		return nil, net.ErrClosed
 	}
 	self, _ := l.guest.Registry.View().Node("guest")
@@ -181,5 +182,35 @@ func TestAStandInNotesDatesUnderTheAgentsNode(t *testing.T) {
 		if spells := l.standIn.Collector.Dates().Tell().Spells; len(spells) != 2 || spells[0].Node != "guest" || spells[1].Node != "stand-in" {
 			t.Errorf("its spells are %+v", spells)
 		}
+	})
+}
+
+// An empty node hears of every past restore at once, and of its end only when it is full.
+func TestAGuestThatIsHeldPassesCallsToAPeerThatIsNot(t *testing.T) {
+	inGuestLab(t, func(t *testing.T, l *guestLab) {
+		l.own.mesh.status.Store(&mesh.Status{Held: true, Roster: 3})
+		wantVia(t, l.own.get("/v1/findings"), http.StatusOK, "stand-in")
+		for _, peer := range []*labNode{l.standIn, l.second} {
+			peer.mesh.status.Store(&mesh.Status{Ready: true, Held: true, Roster: 3})
+		}
+		wantVia(t, l.own.get("/v1/findings"), http.StatusServiceUnavailable, "")
+	})
+}
+
+func TestNoNodeStandsInForAKeptDiskOnceAnotherHasLeft(t *testing.T) {
+	inGuestLab(t, func(t *testing.T, l *guestLab) {
+		l.lab.AddNode("holder", "elsewhere:1")
+		l.guest.Registry = l.lab.Registry()
+		l.guest.End()
+		l.guest.Begin(true)
+		l.lab.Retire("holder")
+		for _, peer := range []*labNode{l.standIn, l.second} {
+			peer.Registry = l.lab.Registry()
+		}
+		wantVia(t, l.own.get("/v1/findings"), http.StatusServiceUnavailable, "")
+		l.guest.End()
+		l.guest.Begin(false)
+		time.Sleep(time.Minute)
+		wantVia(t, l.own.get("/v1/findings"), http.StatusOK, "stand-in")
 	})
 }

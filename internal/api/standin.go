@@ -85,7 +85,7 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 	}
 	switch {
 	case r.Process == 0:
-		err = await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age), r.KeptDisk), nil })
+		err = s.admitGuest(ctx, v, r.Holders)
 		reply.Process, reply.Summary = s.process, s.Registry.View().Summary()
 	case r.Process != s.process:
 		err = errors.New("it has restarted")
@@ -101,6 +101,21 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 		reply.Answer, err = s.standIn(ctx, r.Call, v)
 	}
 	return err
+}
+
+// admitGuest waits until this node holds all that a guest must show.
+func (s *server) admitGuest(ctx context.Context, v *visit, holders []claim.EnrolmentID) error {
+	if err := await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age), len(holders) > 0), nil }); err != nil {
+		return err
+	}
+	stays := map[claim.EnrolmentID]bool{}
+	for _, n := range s.Registry.View().Permanent() {
+		stays[n.Enrolment] = true
+	}
+	if slices.ContainsFunc(holders, func(id claim.EnrolmentID) bool { return !stays[id] }) {
+		return errors.New("a node has left the lab, perhaps with the only other copy of a claim of the caller's")
+	}
+	return nil
 }
 
 // standIn answers a call through the same routes as any other.

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/publish"
@@ -71,8 +72,8 @@ type Guest struct {
 	at     atomic.Int32 // a stage, which changes under mu
 	began  atomic.Pointer[time.Time]
 	passed atomic.Bool
-	// keptDisk is that of a Request.
-	keptDisk atomic.Bool
+	// holders is that of a Request.
+	holders atomic.Pointer[[]claim.EnrolmentID]
 
 	mu sync.Mutex
 	choice
@@ -127,11 +128,18 @@ func (g *Guest) HasShown() bool {
 func (g *Guest) Begin(keptDisk bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.keptDisk.Store(keptDisk)
-	if g.stage() != passing {
-		g.began.Store(new(time.Now()))
-		g.at.Store(int32(passing))
+	if g.stage() == passing {
+		return
 	}
+	var holders []claim.EnrolmentID
+	if keptDisk {
+		for _, n := range g.Registry.View().Permanent() {
+			holders = append(holders, n.Enrolment)
+		}
+	}
+	g.holders.Store(&holders)
+	g.began.Store(new(time.Now()))
+	g.at.Store(int32(passing))
 }
 
 // End stops the passing of calls, once the node is ready or is stopping.

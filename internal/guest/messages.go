@@ -19,8 +19,9 @@ type Request struct {
 	Clock time.Time `json:"clock"`
 	// GuestFor is how long it has been a guest, in microseconds.
 	GuestFor int64 `json:"guest_for"`
-	// KeptDisk says that it is only rebuilding its index, so no answer may lack a claim that it has acknowledged.
-	KeptDisk bool `json:"kept_disk,omitzero"`
+	// Holders is set in the greeting of a guest that is only rebuilding its index, so no answer may lack a claim that it has acknowledged.
+	// It has the permanent nodes as of its stop, any of which may hold the only other copy of one.
+	Holders []claim.EnrolmentID `json:"holders,omitempty"`
 	// Records are to be added first.
 	Records [][]byte `json:"records,omitempty"`
 	Call    *Call    `json:"call,omitempty"`

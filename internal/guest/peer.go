@@ -39,7 +39,7 @@ type peer struct {
 // greet returns a node as a peer, if it will serve.
 func (g *Guest) greet(ctx context.Context, node identity.Node) (*peer, error) {
 	p := &peer{holder: newHolder(false), node: node, links: semaphore.NewWeighted(mostLinks)}
-	reply, err := g.ask(ctx, p, Request{KeptDisk: g.keptDisk.Load()}, Hooks{})
+	reply, err := g.ask(ctx, p, Request{Holders: *g.holders.Load()}, Hooks{})
 	if err != nil {
 		p.hangUp()
 		return nil, err

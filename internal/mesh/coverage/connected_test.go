@@ -85,3 +85,32 @@ func TestARefillingNodeDoesNotCountItselfBesideOthers(t *testing.T) {
 		t.Errorf("in sync with two: %+v", v)
 	}
 }
+
+// Node e is rebuilding its index, and b may have had the only other copy of one of its claims.
+func TestNoNodeStandsInForAKeptDiskWhileAnotherOwes(t *testing.T) {
+	n := newRefilled(t)
+	n.syncWith("b", "c", "d", "e")
+	b, _ := n.roster.View.Node("b")
+	e, _ := n.roster.View.Node("e")
+	ages, onlyB := make([]byte, n.roster.Len()), n.roster.NewSet()
+	onlyB.Add(n.roster.RankOf(b))
+	for _, c := range []struct {
+		name          string
+		mayOwe, owing roster.Set
+		admits        bool
+	}{{"sound", nil, nil, true}, {"refilled", nil, onlyB, false}, {"rebooted", onlyB, nil, false}} {
+		n.now += time.Minute
+		for rank := range ages {
+			if rank != n.roster.RankOf(e) {
+				ages[rank] = coverage.Age(n.now, n.now)
+			}
+		}
+		n.Merge(n.now, ages, c.mayOwe, c.owing, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
+		admits := func(keptDisk bool) bool {
+			return n.WouldAdmit(n.now, n.now-time.Second, n.roster.RankOf(e), false, keptDisk)
+		}
+		if admits(true) != c.admits || !admits(false) {
+			t.Errorf("beside a %s node it stands in for a kept disk: %t, and for an empty one: %t", c.name, admits(true), admits(false))
+		}
+	}
+}
