@@ -63,7 +63,7 @@ func inGuestLab(t *testing.T, test func(*testing.T, *guestLab)) {
 		l.guest = guest.New(guest.Config{Node: "guest", Registry: registry, Dial: l.dial, Log: slog.New(slog.DiscardHandler)})
 		l.passer = NewPasser(l.guest, l.lab.Keyring(registry, "guest"), limit.NewAllowances(0, 0), math.MaxInt)
 		l.standIn, l.second = l.open(Config{Node: "stand-in"}, tokens), l.open(Config{Node: "second"}, tokens)
-		l.own = l.open(Config{Node: "guest", Wrote: l.guest.Wrote, HasShown: l.guest.HasShown}, tokens)
+		l.own = l.open(Config{Node: "guest", Wrote: l.guest.Wrote, Guest: l.guest}, tokens)
 		l.own.mesh.catchingUp.Store(true)
 		l.own.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r = l.passer.Serve(w, r, l.own.server); r != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,6 +33,11 @@ var passed = []string{
 	"POST " + PublishPath, batchRoute,
 }
 
+// awaited has the other reads of claims. The node's own store answers them, once it has what was passed.
+var awaited = []string{
+	"GET /v1/feed", "GET /v1/watch", "GET /v1/findings/{id}/standing", "GET /v1/findings/{id}/attestation", "GET /v1/ids", "GET /v1/blocks",
+}
+
 // passDeadline ends a passed call before its client takes this node for frozen.
 const passDeadline = 30 * time.Second
 
@@ -48,7 +54,7 @@ type Passer struct {
 // NewPasser returns the Passer of a node that takes so many connections.
 func NewPasser(g *guest.Guest, keyring *identity.Keyring, allowances *limit.Allowances, connections int) *Passer {
 	p := &Passer{guest: g, keyring: keyring, allowances: allowances, routes: http.NewServeMux(), limits: newLimits(connections, runtime.GOMAXPROCS(0))}
-	for _, pattern := range passed {
+	for _, pattern := range slices.Concat(passed, awaited) {
 		p.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			match := w.(*routeMatch)
 			match.pattern, match.id = pattern, r.PathValue("id")
@@ -57,10 +63,15 @@ func NewPasser(g *guest.Guest, keyring *identity.Keyring, allowances *limit.Allo
 	return p
 }
 
-// A routeMatch is given to the routes in place of a writer. It stays empty for a call that is not passed.
+// A routeMatch is given to the routes in place of a writer. It stays empty for a call that is neither passed nor awaited.
 type routeMatch struct {
 	http.ResponseWriter
 	pattern, id string
+}
+
+func (m *routeMatch) passes(r *http.Request) bool {
+	local := r.Header.Get(operatorHeader) != "" || r.Header.Get(client.LocalHeader) == "true"
+	return !local && r.Method != http.MethodHead && slices.Contains(passed, m.pattern)
 }
 
 // Serve answers a call, or returns the request that own is to answer in its place. own is nil while the store is shut.
@@ -81,7 +92,7 @@ func (p *Passer) Serve(w http.ResponseWriter, r *http.Request, own *Server) (lef
 		return nil
 	}
 	match := &routeMatch{ResponseWriter: &recorder{header: http.Header{}, send: func(guest.Answer) error { return nil }}}
-	if p.routes.ServeHTTP(match, r.WithContext(r.Context())); match.pattern == "" || r.Method == http.MethodHead {
+	if p.routes.ServeHTTP(match, r.WithContext(r.Context())); match.pattern == "" {
 		return r
 	}
 	agent, err := authenticate(p.keyring, r)
@@ -93,7 +104,7 @@ func (p *Passer) Serve(w http.ResponseWriter, r *http.Request, own *Server) (lef
 	c.agent, c.keyring = agent, p.keyring
 	defer httpserver.Keep(r.Context())()
 	defer c.out.empty()
-	if mayPass && r.Header.Get(operatorHeader) == "" && r.Header.Get(client.LocalHeader) != "true" {
+	if mayPass && match.passes(r) {
 		answered, err = p.pass(c, match, own)
 	}
 	if !answered && own != nil {
@@ -173,7 +184,13 @@ func (p *Passer) prepare(c *call, own *Server) (err error) {
 
 // lacksShown reports whether this node's agents may have read claims through a peer that its own store has yet to get.
 func (s *server) lacksShown() bool {
-	return s.HasShown != nil && s.HasShown() && !s.Mesh.Status().Ready
+	catchingUp := s.Guest.HasShown() && !s.Mesh.Status().Ready
+	return catchingUp || s.lacksAny(s.Guest.Shown(), time.Now())
+}
+
+// lacksAny reports whether this node has yet to be in sync with a peer since that answered a call. No wait shows that of a dead one.
+func (s *server) lacksAny(shown []guest.Showing, now time.Time) bool {
+	return slices.ContainsFunc(shown, func(by guest.Showing) bool { return by.Node != s.Node && !s.Mesh.SyncedWith(by.Node, by.Moment(now)) })
 }
 
 func notPassed(err error) error {

@@ -120,12 +120,12 @@ func (s *server) admitGuest(ctx context.Context, v *visit, holders []claim.Enrol
 
 // standIn answers a call through the same routes as any other.
 func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answer guest.Answer, err error) {
-	if call.ShownAgo != 0 {
-		if err := s.AwaitSync(ctx, v.received.Add(-time.Duration(call.ShownAgo)*time.Microsecond)); err != nil {
+	for _, shown := range call.Shown {
+		if err := s.AwaitSync(ctx, shown.Moment(v.received)); err != nil {
 			return answer, err
 		}
 	}
-	v.agent = call.Agent
+	v.agent, v.LacksShown = call.Agent, s.lacksAny(call.Shown, v.received)
 	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, string(call.URI), bytes.NewReader(call.Body))
 	if err != nil {
 		return answer, err
@@ -213,13 +213,14 @@ func (s *server) AwaitSync(ctx context.Context, moment time.Time) error {
 	})
 }
 
-// Hold is that of a guest.Store. It brings back no claim that may have expired.
+// Hold is that of a guest.Store. It brings back no claim that is known to have expired. One that may have was judged within the minute.
 func (s *server) Hold(ctx context.Context, writes []guest.Write) error {
 	blocks := make([]claim.Block, len(writes))
 	for i, w := range writes {
 		blocks[i] = claim.Block{Payload: w.Payload, Signature: w.Signature}
 	}
-	results, err := s.Store.Ingest(blocks, store.IngestOptions{Copy: true, Horizon: s.reach, Admit: func(clock uint64) bool { return clock >= s.reach() }})
+	horizon := func() uint64 { return max(s.Collector.LabHorizon(), s.abandoned()) }
+	results, err := s.Store.Ingest(blocks, store.IngestOptions{Copy: true, Horizon: horizon, Admit: func(clock uint64) bool { return clock >= horizon() }})
 	if err != nil {
 		return err
 	}

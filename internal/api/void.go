@@ -36,6 +36,7 @@ func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ e
 	if !known {
 		return none, notEnrolled("agent", params.Agent)
 	}
+	mayLack := j.peers.Doubted || s.lacksShown() // before the search, during which the rest may come
 	found, err := s.findMisdated(j, params, spans)
 	if err != nil {
 		return none, err
@@ -43,6 +44,9 @@ func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ e
 	shown := client.Misdated{Uncovered: found.Uncovered, UncoveredIDs: idStrings(found.UncoveredIDs)}
 	for _, doubt := range found.Doubts {
 		shown.Doubts = append(shown.Doubts, doubts[doubt])
+	}
+	if mayLack {
+		shown.Doubts = append(shown.Doubts, "this node may lack some of its agents' claims, so run this again once it has caught up")
 	}
 	if node, listed := s.Mesh.Health()[agent.Node]; listed && node.State == health.Silent {
 		shown.Doubts = append(shown.Doubts, fmt.Sprintf("the agent's node, %s, is away, and may hold more, so run this there once it is back", agent.Node))

@@ -2,7 +2,7 @@
 // peer, its stand-in. The stand-in answers each as it would its own agent's. The guest signs claims, and a second peer confirms counts.
 //
 // Invariant: whichever store answers a call, a peer's or the guest's own, holds every claim that the guest has signed in the last minute.
-// Invariant: one that takes over reads from another is first in sync as of that one's last answer.
+// Invariant: one that takes over from another is first in sync as of that one's last answer.
 // A call for which either cannot be had is refused.
 package guest
 
@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,16 +77,17 @@ type Guest struct {
 	mu sync.Mutex
 	choice
 	memory
+	shown
 	// own and ownAccepted are the guest's store, as given writes that may wait and as given those that may not.
 	own, ownAccepted holder
-	// shownAt is when a read was last answered, and shownBy the process of the peer that gave it.
-	shownAt time.Time
-	shownBy uint64
 }
 
 // New returns a node that is no guest yet.
 func New(c Config) *Guest {
-	return &Guest{Config: c, choice: choice{heard: make(chan struct{})}, own: newHolder(true), ownAccepted: newHolder(true)}
+	return &Guest{
+		Config: c, choice: choice{heard: make(chan struct{})}, shown: shown{shownBy: map[*peer]time.Time{}},
+		own: newHolder(true), ownAccepted: newHolder(true),
+	}
 }
 
 func (g *Guest) stage() stage { return stage(g.at.Load()) }
@@ -112,16 +112,6 @@ func (g *Guest) StandIn() string {
 		return ""
 	}
 	return g.peers[0].node.Name
-}
-
-// HasShown reports whether peers have answered reads with claims that the node's own store may lack.
-func (g *Guest) HasShown() bool {
-	if !g.Away() {
-		return false
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.shownBy != 0
 }
 
 // Begin makes the node a guest. keptDisk is set if it still has all that it has acknowledged.
@@ -202,11 +192,6 @@ func (g *Guest) CanPass(ctx context.Context, read bool) bool {
 func (g *Guest) Read(ctx context.Context, call Call, id string, hooks Hooks) (Answer, error) {
 	denials := 0
 	return g.pass(ctx, func(p *peer) (answer Answer, next retry, err error) {
-		g.mu.Lock()
-		if call.ShownAgo = 0; g.shownBy != p.process && g.shownBy != 0 {
-			call.ShownAgo = max(1, time.Since(g.shownAt).Microseconds())
-		}
-		g.mu.Unlock()
 		answer, err = g.call(ctx, p, call, hooks)
 		if err != nil {
 			return answer, onAnother, err
@@ -229,9 +214,7 @@ func (g *Guest) Read(ctx context.Context, call Call, id string, hooks Hooks) (An
 		if !g.isStandIn(p) {
 			return answer, again, errReplaced
 		}
-		if answer.Status < http.StatusBadRequest {
-			g.shownAt, g.shownBy = time.Now(), p.process
-		}
+		g.noteAnswer(p, &answer)
 		return answer, never, nil
 	})
 }
@@ -251,6 +234,11 @@ func (g *Guest) Publish(ctx context.Context, call Call, hooks Hooks) (Answer, er
 		if err == nil && !answer.More {
 			err = CheckUncounted(answer.Body)
 		}
+		g.mu.Lock()
+		if err == nil || hooks.streams(&answer) {
+			g.noteAnswer(p, &answer)
+		}
+		g.mu.Unlock()
 		switch refused := answer.Status/100 == 4; {
 		case err != nil && signed == nil && !hooks.streams(&answer):
 			return answer, onAnother, err
@@ -347,6 +335,9 @@ func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
 
 func (g *Guest) call(ctx context.Context, p *peer, call Call, hooks Hooks) (Answer, error) {
 	g.passed.Store(true)
+	g.mu.Lock()
+	call.Shown = g.showings(p.process)
+	g.mu.Unlock()
 	reply, err := g.ask(ctx, p, Request{Call: &call}, hooks)
 	if class := reply.Answer.Status / 100; err == nil && class != 2 && class != 4 && class != 5 {
 		err = fmt.Errorf("it answers with the status %d", reply.Answer.Status)

@@ -26,7 +26,7 @@ type fake struct {
 	held       []string
 	// diesSigned has it decline once it has a signature, and refusesSigned answer 410.
 	down, diesSigned, refusesSigned bool
-	shownAgo                        int64
+	shown                           []Showing
 	syncedTo                        time.Time
 }
 
@@ -59,7 +59,7 @@ func (f *fake) handle(ctx context.Context, r *Request, sign publish.Sign) (reply
 	case len(r.Shown) > 0 && r.Shown[0].Count > f.has:
 		reply.Denied = r.Shown[0].ID
 	case r.Call != nil && r.Call.Method == http.MethodGet:
-		f.shownAgo = r.Call.ShownAgo
+		f.shown = r.Call.Shown
 		reply.Answer = Answer{Status: http.StatusOK, Body: fmt.Appendf(nil, `{"findings":[{"id":"f","count":%v}]}`, f.shows)}
 	case r.Call != nil:
 		reply.Answer = Answer{Status: http.StatusCreated, Body: []byte("{}")}
@@ -163,7 +163,7 @@ func TestWhoeverTakesOverGetsTheWritesAndCatchesUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantHeld(t, peers[1], "stored", "in doubt")
-	if peers[1].shownAgo == 0 {
+	if len(peers[1].shown) != 1 {
 		t.Error("the new stand-in was not asked to catch up with the old")
 	}
 

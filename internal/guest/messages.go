@@ -37,8 +37,8 @@ type Call struct {
 	Method string            `json:"method"`
 	URI    []byte            `json:"uri"` // which need not be UTF-8
 	Body   []byte            `json:"body,omitempty"`
-	// ShownAgo, unless it is 0, is how many microseconds ago another peer last answered a read. This one must be in sync as of then.
-	ShownAgo int64 `json:"shown_ago,omitzero"`
+	// Shown has the other peers that have answered lately. This one must be in sync as of then.
+	Shown []Showing `json:"shown,omitempty"`
 }
 
 // A Write is a claim that the guest has lately signed.

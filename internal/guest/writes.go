@@ -16,6 +16,8 @@ const (
 	remembered = time.Minute
 	// mostRemembered bounds the bytes of that time's writes, each of which is taken to need writeOverhead more than its payload.
 	mostRemembered, writeOverhead = 64 << 20, 160
+	// mostWait is how long calls wait for a write's parents, in all. It is then left pending, since they may be on a dead node.
+	mostWait = 5 * time.Second
 	// offerBytes is about how much of them one request carries.
 	offerBytes = 1 << 20
 )
@@ -42,6 +44,8 @@ type write struct {
 	// through is where it was published. void is set if that refused it after all.
 	through *holder
 	void    bool
+	// waited is how long holders have taken over it, and then failed.
+	waited time.Duration
 }
 
 // memory is the claims that a guest has lately signed, oldest first. Guest.mu guards it.
@@ -113,12 +117,25 @@ func (g *Guest) offer(ctx context.Context, h *holder, give func([]Write) error) 
 		if len(writes) == 0 {
 			return nil
 		}
-		if err := give(writes); err != nil {
+		began := time.Now()
+		err := give(writes)
+		g.mu.Lock()
+		if err != nil {
+			g.noteWait(h.next, next, time.Since(began))
+			g.mu.Unlock()
 			return err
 		}
-		g.mu.Lock()
 		h.next = max(h.next, next)
 		g.mu.Unlock()
+	}
+}
+
+// noteWait notes that a holder has failed to accept the writes between two numbers.
+func (m *memory) noteWait(from, to uint64, took time.Duration) {
+	for number := max(from, m.first); number < to; number++ {
+		w := m.writes[number-m.first]
+		w.waited += took
+		w.MayWait = w.MayWait || w.waited >= mostWait
 	}
 }
 

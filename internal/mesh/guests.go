@@ -35,3 +35,11 @@ func (m *Mesh) MayStandIn(guest identity.Node, started time.Time, keptDisk bool)
 	m.input(func(now time.Duration) { may = m.machine.WouldAdmit(now, max(1, now-age), guest, keptDisk) })
 	return may
 }
+
+// SyncedWith reports whether this node holds all that another did at a moment.
+func (m *Mesh) SyncedWith(node string, moment time.Time) (synced bool) {
+	peer, _ := m.registry.View().Node(node)
+	age := time.Since(moment)
+	m.input(func(now time.Duration) { synced = m.machine.SyncedAt(peer) >= max(1, now-age) })
+	return synced
+}

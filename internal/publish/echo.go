@@ -59,7 +59,7 @@ func (s *sealer) isOwnID(e claim.Evidence, c *claim.Claim, asSpelt bool) (bool, 
 		return ours, err
 	}
 	ours, err := s.Queries.HasHash(statedFinding(*c, asSpelt), finding)
-	if !ours && err == nil && (s.doubted || s.LacksShown != nil && s.LacksShown()) {
+	if !ours && err == nil && (s.doubted || s.lacksShown()) {
 		err = ErrEchoUnknown
 	}
 	return ours, err

@@ -38,6 +38,8 @@ type Guest struct {
 	Sign Sign
 	// Age is how long ago it started. What it published before then may have yet to reach this node.
 	Age time.Duration
+	// LacksShown is set if its agents may have read claims through another peer, which this node has yet to get.
+	LacksShown bool
 }
 
 // A guest's claim waits parentsWithin for parents that are on their way.
@@ -46,6 +48,14 @@ const parentsWithin, parentsPoll = 2 * time.Second, 20 * time.Millisecond
 // predatesGuest reports whether a request may be a retry of one that the guest took in an earlier run.
 func (s *sealer) predatesGuest(r *Draft) bool {
 	return r.Timing != nil && int64(r.At) < r.Now.Add(-s.guest.Age).UnixMicro()
+}
+
+// lacksShown reports whether the request's agent may have been shown claims that the store lacks.
+func (s *sealer) lacksShown() bool {
+	if s.guest != nil {
+		return s.guest.LacksShown
+	}
+	return s.LacksShown != nil && s.LacksShown()
 }
 
 // completeForGuest follows the sealing of a guest's request.
@@ -66,7 +76,7 @@ func (s *sealer) refuseMissing(wait bool) error {
 		if err != nil {
 			return err
 		}
-		missing := slices.DeleteFunc(c.Parents, func(id claim.ID) bool { return sound[id] })
+		missing := slices.DeleteFunc(slices.Clone(c.Parents), func(id claim.ID) bool { return sound[id] })
 		for {
 			if missing, err = s.unaccepted(missing); err != nil {
 				return err
@@ -77,8 +87,10 @@ func (s *sealer) refuseMissing(wait bool) error {
 		}
 		switch {
 		case len(missing) == 0:
-			sound[o.ID] = true
-			continue
+			if o.Err = s.checkParents(&c); o.Err == nil {
+				sound[o.ID] = true
+				continue
+			}
 		case missing[0].Clock() < s.Reach():
 			o.Err = s.classify(o, &store.Result{Err: store.ErrParentExpired, Missing: missing})
 		case wait:
@@ -89,6 +101,15 @@ func (s *sealer) refuseMissing(wait bool) error {
 		o.block = claim.Block{}
 	}
 	return nil
+}
+
+// checkParents judges a sealed claim again, since a parent that was missing then has had no check.
+func (s *sealer) checkParents(c *claim.Claim) error {
+	if c.Kind != claim.Retract {
+		return s.checkCitations(c)
+	}
+	_, _, err := s.retractedFinding(c.Parents[0])
+	return err
 }
 
 func (s *sealer) unaccepted(ids []claim.ID) (missing []claim.ID, err error) {
