@@ -13,6 +13,7 @@ import (
 
 	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/guest"
+	"tallowreach.example/echomem/internal/mesh"
 )
 
 func TestAPassedBatchMayHaveAReplyOfAnyLength(t *testing.T) {
@@ -103,5 +104,22 @@ func TestAGuestLeavesAStandInThatMissesADeadline(t *testing.T) {
 		l.standIn.mesh.onConfirm.Store(new(func(context.Context) { <-t.Context().Done() }))
 		wantVia(t, l.own.post(sighting("first")), http.StatusServiceUnavailable, "")
 		wantVia(t, l.own.post(sighting("next")), http.StatusCreated, "second")
+	})
+}
+
+func TestAnAnswerThatLapsesWhileItIsConfirmedIsReadAgain(t *testing.T) {
+	inGuestLab(t, func(t *testing.T, l *guestLab) {
+		l.standIn.publish(sighting("crash"))
+		l.standIn.mesh.status.Store(&mesh.Status{Ready: true, Roster: 3, SyncedAt: time.Now().Add(-3 * time.Second)})
+		l.second.mesh.status.Store(&mesh.Status{Ready: true, Roster: 3})
+		time.AfterFunc(3*time.Second, func() {
+			l.standIn.mesh.status.Store(nil)
+			l.second.do(t.Context(), http.MethodPost, "/v1/blocks", strings.NewReader(l.standIn.get("/v1/blocks").text))
+		})
+		reply := l.own.get("/v1/findings")
+		wantVia(t, reply, http.StatusOK, "stand-in")
+		if age := time.Since(must(time.Parse(time.RFC3339, reply.json["synced_at"].(string)))); age > 5*time.Second {
+			t.Errorf("its coverage is %v old", age)
+		}
 	})
 }

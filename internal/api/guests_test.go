@@ -23,6 +23,7 @@ import (
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/identity/identitytest"
 	"tallowreach.example/echomem/internal/mesh"
+	"tallowreach.example/echomem/internal/publish"
 	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
@@ -64,6 +65,7 @@ func inGuestLab(t *testing.T, test func(*testing.T, *guestLab)) {
 		l.passer = NewPasser(l.guest, l.lab.Keyring(registry, "guest"), limit.NewAllowances(0, 0), math.MaxInt)
 		l.standIn, l.second = l.open(Config{Node: "stand-in"}, tokens), l.open(Config{Node: "second"}, tokens)
 		l.own = l.open(Config{Node: "guest", Wrote: l.guest.Wrote, Guest: l.guest}, tokens)
+		l.passer.Follow(l.own.Store.Manifest().Record)
 		l.own.mesh.catchingUp.Store(true)
 		l.own.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r = l.passer.Serve(w, r, l.own.server); r != nil {
@@ -213,4 +215,16 @@ func TestNoNodeStandsInForAKeptDiskOnceAnotherHasLeft(t *testing.T) {
 		time.Sleep(time.Minute)
 		wantVia(t, l.own.get("/v1/findings"), http.StatusOK, "stand-in")
 	})
+}
+
+// The clocks of a paused virtual machine stand still, so on waking it takes what it held before for a moment old.
+func TestAStandInWhoseClockIsBehindTakesAGuestForYounger(t *testing.T) {
+	const age = time.Minute
+	for behind, want := range map[time.Duration]time.Duration{-time.Hour: age, 0: age, time.Second: age - time.Second, time.Hour: 0} {
+		now := time.Now()
+		v := visit{Guest: publish.Guest{Age: age}, received: now, clock: now.Round(0).Add(behind)}
+		if got := now.Sub(v.started()); got != want {
+			t.Errorf("%v behind, it takes the guest to be %v old", behind, got)
+		}
+	}
 }

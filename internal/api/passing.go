@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tallowreach.example/echomem/claim/sig"
@@ -18,6 +19,7 @@ import (
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -49,6 +51,7 @@ type Passer struct {
 	limits  limits
 	// allowances are those of the node's own Server too.
 	allowances *limit.Allowances
+	record     atomic.Pointer[func() *manifest.Record]
 }
 
 // NewPasser returns the Passer of a node that takes so many connections.
@@ -62,6 +65,9 @@ func NewPasser(g *guest.Guest, keyring *identity.Keyring, allowances *limit.Allo
 	}
 	return p
 }
+
+// Follow says where to read the node's manifest, before any call is passed and as each store opens.
+func (p *Passer) Follow(record func() *manifest.Record) { p.record.Store(&record) }
 
 // A routeMatch is given to the routes in place of a writer. It stays empty for a call that is neither passed nor awaited.
 type routeMatch struct {
@@ -193,6 +199,18 @@ func (s *server) lacksAny(shown []guest.Showing, now time.Time) bool {
 	return slices.ContainsFunc(shown, func(by guest.Showing) bool { return by.Node != s.Node && !s.Mesh.SyncedWith(by.Node, by.Moment(now)) })
 }
 
+// passedUntil returns the latest time at which this node may have passed a claim that it lacks, in microseconds.
+func (s *server) passedUntil() uint64 {
+	until := min(s.Store.Manifest().Record().PassedUntil, time.Now().Add(-s.publisher.Age()).UnixMicro())
+	if until = max(until, s.Guest.SignedAt()); until == 0 {
+		return 0
+	}
+	if peers := s.Mesh.Status(); peers.Ready && peers.Connected == peers.Roster && peers.SyncedAt.UnixMicro() > until {
+		return 0
+	}
+	return uint64(until)
+}
+
 func notPassed(err error) error {
 	if err == nil {
 		return nil
@@ -273,11 +291,13 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	hooks := guest.Hooks{Sign: p.signerOf(c, drafts)}
+	call := callOf(c, request)
+	call.Corrections = publish.CorrectionsFor(drafts, (*p.record.Load())().Corrections)
+	hooks := guest.Hooks{Sign: p.signerOf(c, drafts, call.Corrections)}
 	if batch {
 		hooks.Stream = c.relayResults
 	}
-	switch answer, err := p.guest.Publish(ctx, callOf(c, request), hooks); {
+	switch answer, err := p.guest.Publish(ctx, call, hooks); {
 	case c.started:
 		return true, err
 	case err == nil:
@@ -289,8 +309,8 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 }
 
 // signerOf takes what it signs from the agent's allowance.
-func (p *Passer) signerOf(c *call, drafts []publish.Draft) publish.Sign {
-	sign := publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent)
+func (p *Passer) signerOf(c *call, drafts []publish.Draft, corrections []publish.Correction) publish.Sign {
+	sign := publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent, corrections)
 	return func(claims []publish.Unsigned) ([]sig.Signature, error) {
 		signatures, err := sign(claims)
 		if err != nil {

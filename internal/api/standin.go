@@ -39,6 +39,12 @@ type visit struct {
 	received, clock time.Time
 }
 
+// started returns when the guest did, or a later moment. If this node's clocks have stood still, its old watermarks look as much younger as its time is behind.
+func (v *visit) started() time.Time {
+	behind := max(0, v.clock.Sub(v.received))
+	return v.received.Add(-max(0, v.Age-behind))
+}
+
 type visitKey struct{}
 
 // ServeGuest answers the calls that a peer passes on a connection, until either ends.
@@ -105,7 +111,7 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 
 // admitGuest waits until this node holds all that a guest must show.
 func (s *server) admitGuest(ctx context.Context, v *visit, holders []claim.EnrolmentID) error {
-	if err := await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age), len(holders) > 0), nil }); err != nil {
+	if err := await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.started(), len(holders) > 0), nil }); err != nil {
 		return err
 	}
 	stays := map[claim.EnrolmentID]bool{}
@@ -125,7 +131,7 @@ func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answe
 			return answer, err
 		}
 	}
-	v.agent, v.LacksShown = call.Agent, s.lacksAny(call.Shown, v.received)
+	v.agent, v.Corrections, v.LacksShown = call.Agent, call.Corrections, s.lacksAny(call.Shown, v.received)
 	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, string(call.URI), bytes.NewReader(call.Body))
 	if err != nil {
 		return answer, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -42,6 +43,16 @@ type Hooks struct {
 
 func (h *Hooks) streams(a *Answer) bool {
 	return h.Stream != nil && a.More && a.Status == http.StatusOK
+}
+
+// oldestCoverage is how old a reply's synced_at may be.
+const oldestCoverage = 5 * time.Second
+
+// hasLapsed reports whether keeping an answer for so long has made its coverage too old. Its time on the line is left out, as for any slow reader.
+func (a *Answer) hasLapsed(kept time.Duration) bool {
+	syncedAt, err := time.Parse(time.RFC3339Nano, a.SyncedAt)
+	age := a.began.Sub(syncedAt)
+	return err == nil && age <= oldestCoverage && age+kept > oldestCoverage
 }
 
 // parts reads the body of an answer, from its first part on.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ var (
 	ErrSigned   = errors.New("the claims may or may not be stored")
 	errNoSecond = errors.New("no second peer can confirm the counts")
 	errDenied   = errors.New("a second peer has a lower count")
+	errLapsed   = errors.New("a second peer is too slow to confirm the counts")
 	errReplaced = errors.New("another peer has taken over")
 )
 
@@ -68,9 +70,10 @@ const (
 // Guest is one node's side of passed calls. It is safe for concurrent use, and does nothing until a call comes.
 type Guest struct {
 	Config
-	at     atomic.Int32 // a stage, which changes under mu
-	began  atomic.Pointer[time.Time]
-	passed atomic.Bool
+	at       atomic.Int32 // a stage, which changes under mu
+	began    atomic.Pointer[time.Time]
+	passed   atomic.Bool
+	signedAt atomic.Int64
 	// holders is that of a Request.
 	holders atomic.Pointer[[]claim.EnrolmentID]
 
@@ -100,6 +103,9 @@ func (g *Guest) Passing() bool { return g.stage() == passing }
 
 // HasPassed reports whether any call has been passed. Until then the node's own store needs no preparing.
 func (g *Guest) HasPassed() bool { return g.passed.Load() }
+
+// SignedAt returns when a passed claim was last signed, in microseconds since 1970, or 0.
+func (g *Guest) SignedAt() int64 { return g.signedAt.Load() }
 
 // Age returns how long ago the node became a guest, which it must have.
 func (g *Guest) Age() time.Duration { return time.Since(*g.began.Load()) }
@@ -196,6 +202,7 @@ func (g *Guest) Read(ctx context.Context, call Call, id string, hooks Hooks) (An
 		if err != nil {
 			return answer, onAnother, err
 		}
+		arrived := time.Now()
 		counts, err := countsIn(answer.Body, id)
 		if err != nil {
 			return answer, onAnother, err
@@ -208,6 +215,8 @@ func (g *Guest) Read(ctx context.Context, call Call, id string, hooks Hooks) (An
 			return answer, onAnother, err
 		} else if err != nil {
 			return answer, never, err
+		} else if answer.hasLapsed(time.Since(arrived)) {
+			return answer, again, errLapsed
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -237,6 +246,9 @@ func (g *Guest) Publish(ctx context.Context, call Call, hooks Hooks) (Answer, er
 		g.mu.Lock()
 		if err == nil || hooks.streams(&answer) {
 			g.noteAnswer(p, &answer)
+		}
+		if err != nil || answer.Status >= http.StatusInternalServerError {
+			g.offerAgain(signed)
 		}
 		g.mu.Unlock()
 		switch refused := answer.Status/100 == 4; {
@@ -270,6 +282,7 @@ func (g *Guest) noteSigned(p *peer, claims []publish.Unsigned, signatures []sig.
 		return nil, errReplaced
 	}
 	if signed := g.remember(writes, &p.holder); signed != nil {
+		g.signedAt.Store(time.Now().UnixMicro())
 		return signed, nil
 	}
 	return nil, Own(ErrBusy)

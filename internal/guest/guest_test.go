@@ -38,7 +38,9 @@ func (f *fake) with(change func()) {
 
 func (f *fake) Hold(_ context.Context, writes []Write) error {
 	for _, w := range writes {
-		f.held = append(f.held, string(w.Payload))
+		if !slices.Contains(f.held, string(w.Payload)) {
+			f.held = append(f.held, string(w.Payload))
+		}
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Call struct {
 	Method string            `json:"method"`
 	URI    []byte            `json:"uri"` // which need not be UTF-8
 	Body   []byte            `json:"body,omitempty"`
+	// Corrections are those that the guest has made to its agents' times.
+	Corrections []publish.Correction `json:"corrections,omitempty"`
 	// Shown has the other peers that have answered lately. This one must be in sync as of then.
 	Shown []Showing `json:"shown,omitempty"`
 }
@@ -85,4 +87,6 @@ type Answer struct {
 	More bool `json:"more,omitzero"`
 	// Via names the stand-in. The guest fills it in.
 	Via string `json:"-"`
+	// began is when it began to arrive.
+	began time.Time
 }

@@ -87,7 +87,8 @@ func (g *Guest) askOnALink(ctx context.Context, p *peer, r Request, hooks Hooks)
 	if err == nil && len(reply.Unsigned) > 0 {
 		reply, err = l.answerWithSignatures(reply.Unsigned, hooks.Sign)
 	}
-	if reply.Answer.Via = p.node.Name; err == nil && reply.Answer.More {
+	reply.Answer.Via, reply.Answer.began = p.node.Name, time.Now()
+	if err == nil && reply.Answer.More {
 		if hooks.streams(&reply.Answer) { // its claims are stored, so a deadline would only have them sent again
 			stop()
 		}

@@ -82,6 +82,15 @@ func (m *memory) remember(claims []Write, through *holder) (added []*write) {
 	return added
 }
 
+// offerAgain has writes given to every holder, even the one that they were published through, which may not have stored them.
+// Otherwise a retry there would not find them, and might get another id.
+func (m *memory) offerAgain(writes []*write) {
+	nowhere, now := new(holder), time.Now()
+	for _, w := range writes {
+		m.writes, m.bytes = append(m.writes, &write{Write: w.Write, at: now, through: nowhere}), m.bytes+w.size()
+	}
+}
+
 // lacking returns some of the writes before end that a holder may lack, and the number of the one after those.
 func (m *memory) lacking(h *holder, end uint64) (writes []Write, next uint64) {
 	m.forgetOld()

@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -21,6 +22,7 @@ import (
 // Reasons to refuse a guest's draft.
 var (
 	ErrUnsigned   = errors.New("the agent's node has not signed the claim")
+	ErrPassed     = errors.New("a peer may have taken an earlier attempt while this node caught up, and its agent has since retracted or observed in that finding; send it again once every node is in touch, or with no default_at if it still holds")
 	ErrParentAway = errors.New("this node is catching up, and the peer that publishes for it lacks a parent; send it again")
 )
 
@@ -38,6 +40,8 @@ type Guest struct {
 	Sign Sign
 	// Age is how long ago it started. What it published before then may have yet to reach this node.
 	Age time.Duration
+	// Corrections are its own, which stand in place of this node's.
+	Corrections []Correction
 	// LacksShown is set if its agents may have read claims through another peer, which this node has yet to get.
 	LacksShown bool
 }
@@ -48,6 +52,45 @@ const parentsWithin, parentsPoll = 2 * time.Second, 20 * time.Millisecond
 // predatesGuest reports whether a request may be a retry of one that the guest took in an earlier run.
 func (s *sealer) predatesGuest(r *Draft) bool {
 	return r.Timing != nil && int64(r.At) < r.Now.Add(-s.guest.Age).UnixMicro()
+}
+
+// A Correction is a manifest.Correction as a guest tells it, in microseconds.
+type Correction struct {
+	By   int64  `json:"by"`
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+}
+
+// CorrectionsFor returns those of a guest's corrections that cover any of some drafts.
+func CorrectionsFor(drafts []Draft, made []manifest.Correction) (covering []Correction) {
+	for _, c := range made {
+		if slices.ContainsFunc(drafts, func(r Draft) bool { return r.Timing != nil && covers(c, r.Timing.Given) }) {
+			covering = append(covering, Correction{c.By.Microseconds(), c.From, c.To})
+		}
+	}
+	return covering
+}
+
+// correctedTimes returns the times that a guest may have given earlier attempts of a draft.
+func (r *Draft) correctedTimes(made []Correction) (times []uint64) {
+	for _, c := range made {
+		if r.Timing != nil && covers(manifest.Correction{From: c.From, To: c.To}, r.Timing.Given) {
+			times = append(times, r.Timing.Given-uint64(c.By))
+		}
+	}
+	return times
+}
+
+func (s *sealer) otherTimes(r *Draft) ([]uint64, error) {
+	if s.guest != nil {
+		return r.correctedTimes(s.guest.Corrections), nil
+	}
+	return s.corrections.otherTimes(r)
+}
+
+// mayHavePassed reports whether an earlier attempt of a request may be on a stand-in, and not here.
+func (s *sealer) mayHavePassed(r *Draft) bool {
+	return r.Timing != nil && r.Timing.Given <= s.passedUntil
 }
 
 // lacksShown reports whether the request's agent may have been shown claims that the store lacks.
@@ -152,7 +195,7 @@ func (s *sealer) getSignatures() error {
 func (r *Draft) CheckSecrets(keyring *identity.Keyring) error { return checkSecrets(keyring, &r.Claim) }
 
 // SignerOf returns a guest's Sign for an agent's drafts.
-func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey) Sign {
+func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey, corrections []Correction) Sign {
 	return func(claims []Unsigned) ([]sig.Signature, error) {
 		signatures, signings := make([]sig.Signature, len(claims)), make([]sig.Signing, len(claims))
 		for i, u := range claims {
@@ -161,7 +204,7 @@ func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey) Sign {
 			}
 			r := drafts[u.Item]
 			r.Lab, r.Enrolment = lab, agent.Enrolment()
-			id, err := r.match(u.Payload)
+			id, err := r.match(u.Payload, corrections)
 			if err != nil {
 				return nil, fmt.Errorf("it asks for a signature on a claim that differs from the request: %w", err)
 			}
@@ -176,7 +219,7 @@ func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey) Sign {
 const earliestNow = 10 * time.Second
 
 // match makes a draft into the claim that a peer has sealed, by the few changes that a node may make, and returns its id.
-func (r *Draft) match(payload []byte) (claim.ID, error) {
+func (r *Draft) match(payload []byte, corrections []Correction) (claim.ID, error) {
 	got, id, err := claim.Decode(payload)
 	if err = cmp.Or(r.Err, err); err != nil {
 		return id, err
@@ -190,7 +233,8 @@ func (r *Draft) match(payload []byte) (claim.ID, error) {
 	} else if r.Timing == nil {
 		earliest -= uint64(earliestNow.Microseconds())
 	}
-	if got.At < earliest || got.At > latest || r.tooFarAhead(max(got.After, got.AfterResolve)) {
+	datedRight := earliest <= got.At && got.At <= latest || slices.Contains(r.correctedTimes(corrections), got.At)
+	if !datedRight || r.tooFarAhead(max(got.After, got.AfterResolve)) {
 		return id, errors.New("its times")
 	}
 	r.At, r.After, r.AfterResolve = got.At, got.After, got.AfterResolve

@@ -23,7 +23,7 @@ func TestAGuestSignsOnlyWhatItsAgentAsked(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%+v: %v", c, err)
 		}
-		signatures, err := SignerOf([]Draft{r}, labID, agent)([]Unsigned{{0, block.Payload}})
+		signatures, err := SignerOf([]Draft{r}, labID, agent, nil)([]Unsigned{{0, block.Payload}})
 		if err == nil && signatures[0] != agent.Key.Sign(id.SignedMessage()) {
 			t.Errorf("a wrong signature for %+v", c)
 		}
@@ -86,7 +86,7 @@ func TestAGuestSignsOnlyWhatItsAgentAsked(t *testing.T) {
 	asked.Lab, asked.Enrolment = labID, agent.Enrolment()
 	block, _, _ := claim.Seal(asked, nil)
 	for _, items := range [][]Unsigned{{{1, block.Payload}}, {{-1, block.Payload}}, {{0, block.Payload}, {0, block.Payload}}, {{0, nil}}} {
-		if _, err := SignerOf([]Draft{{Claim: asked, Now: now}}, labID, agent)(items); err == nil {
+		if _, err := SignerOf([]Draft{{Claim: asked, Now: now}}, labID, agent, nil)(items); err == nil {
 			t.Errorf("it signs %v", items)
 		}
 	}
