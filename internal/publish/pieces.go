@@ -17,41 +17,41 @@ import (
 func (s *sealer) publishBatch(ctx context.Context, r *Request) (err error) {
 	var flushes errgroup.Group
 	defer func() { err = cmp.Or(err, flushes.Wait()) }()
-	left := slices.DeleteFunc(slices.Clone(s.all), func(o *Outcome) bool { return o.Err != nil })
-	if r.RefuseMissing { // a parent must not be in a later piece
-		slices.SortStableFunc(left, func(a, b *Outcome) int { return cmp.Compare(a.ID.Clock(), b.ID.Clock()) })
-	}
-	var pending []*Outcome
-	held, err := s.alreadyHeld(left)
+	stages, err := s.stages(r.RefuseMissing)
 	if err != nil {
 		return err
 	}
-	taken, err := s.ingest(r, left[:held])
-	if err != nil {
-		return err
-	}
-	left = left[held:]
-	for len(left) > 0 {
+	var pending, taken []*Outcome
+	for _, stage := range stages {
 		pending = append(pending, s.flushAccepted(ctx, taken, &flushes)...)
-		n, err := r.nextPiece(left)
+		left := s.sealPostponed(stage, r)
+		if r.RefuseMissing { // a parent must not be in a later piece
+			slices.SortStableFunc(left, func(a, b *Outcome) int { return cmp.Compare(a.ID.Clock(), b.ID.Clock()) })
+		}
+		held, err := s.alreadyHeld(left)
 		if err != nil {
 			return err
 		}
-		taken, err = s.ingest(r, left[:n])
-		if err != nil {
+		if taken, err = s.ingest(r, left[:held]); err != nil {
 			return err
 		}
-		left = left[n:]
+		for left = left[held:]; len(left) > 0; {
+			pending = append(pending, s.flushAccepted(ctx, taken, &flushes)...)
+			n, err := r.nextPiece(left)
+			if err != nil {
+				return err
+			}
+			if taken, err = s.ingest(r, left[:n]); err != nil {
+				return err
+			}
+			left = left[n:]
+		}
 	}
 	for _, o := range pending { // a later piece may have brought its parents
 		o.Claim = nil
 		o.Err = s.classify(o, &store.Result{Status: store.Pending})
 	}
-	late, err := s.ingest(r, s.sealPostponed())
-	if err != nil {
-		return err
-	}
-	return s.flush(ctx, slices.DeleteFunc(slices.Concat(pending, taken, late), func(o *Outcome) bool { return o.Err != nil }), r.Stored)
+	return s.flush(ctx, slices.DeleteFunc(slices.Concat(pending, taken), func(o *Outcome) bool { return o.Err != nil }), r.Stored)
 }
 
 // alreadyHeld returns how many claims at the start of a vast batch an earlier attempt has stored. They need no room, so

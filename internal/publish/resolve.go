@@ -3,7 +3,6 @@ package publish
 import (
 	"errors"
 	"math"
-	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/query"
@@ -33,7 +32,13 @@ func (s *sealer) listSightings(p *Outcome, r *Draft) error {
 	if s.Registry.View().Level() < Version8Level {
 		return nil
 	}
-	c, err := agree(s, p.ID, func() (claim.Claim, error) { return s.listed(p, r) })
+	var c claim.Claim
+	var err error
+	if s.unstored { // it will be postponed, and must not decide for any attempt
+		c, err = s.listed(p, r)
+	} else {
+		c, err = agree(s, p.ID, func() (claim.Claim, error) { return s.listed(p, r) })
+	}
 	if err == nil {
 		p.block, p.ID, err = claim.Seal(c, nil)
 	}
@@ -48,11 +53,11 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	}
 	// One that waits for its parent is in no finding yet, and so lists only that parent. An earlier attempt may have.
 	waiting := c
-	if err := s.fillResolve(&waiting, claim.FindingID{}, p, r.Dated); err != nil {
+	if err := s.fillResolve(&waiting, claim.FindingID{}, r.Dated); err != nil {
 		return c, err
 	}
 	held, err := s.Store.Held([]claim.ID{waiting.ID(), c.Parents[0]})
-	if err != nil || held[0] != 0 || held[1] == store.Pending {
+	if err != nil || held[0] != 0 || held[1] != store.Accepted {
 		return waiting, err
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
@@ -61,7 +66,7 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	}
 	repeats, err := s.repeatResolve(&c, parent.Finding)
 	if !repeats && err == nil {
-		err = s.fillResolve(&c, parent.Finding, p, r.Dated)
+		err = s.fillResolve(&c, parent.Finding, r.Dated)
 	}
 	return c, err
 }
@@ -80,7 +85,7 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 }
 
 // fillResolve gives a new resolve its FixedAt, Seen and Named. A date that the agent chose is the fix's, and it closes nothing later.
-func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome, dated bool) error {
+func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, dated bool) error {
 	until := uint64(math.MaxUint64)
 	if dated {
 		c.FixedAt, until = c.At, c.At
@@ -89,8 +94,7 @@ func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome
 	if err != nil {
 		return err
 	}
-	s.addBatch(&held, p, until)
-	if held.Built && !dated {
+	if held.Built && !dated && !s.unstored {
 		return invalid("at", "is needed, since this finding has a sighting with a built_at. Give the time of the fix's commit, "+
 			"so that a crash in the fix reopens the finding, and one in older code does not")
 	}
@@ -102,29 +106,4 @@ func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome
 		c.Named = claim.NamedOf(held.NamedFrom, held.Named)
 	}
 	return nil
-}
-
-// addBatch adds the items that come before a resolve in its batch. It takes away those that follow, which a postponed one finds stored.
-func (s *sealer) addBatch(held *query.Sightings, resolve *Outcome, until uint64) {
-	sighted := func(o *Outcome) bool {
-		return o.Err == nil && o.kind.States() && slices.Contains(held.Findings, o.finding)
-	}
-	place, later, unseen := slices.Index(s.all, resolve), map[uint64]bool{}, map[claim.ShortID]bool{}
-	for _, o := range s.all[place+1:] {
-		if sighted(o) {
-			later[o.at], unseen[o.ID.Short()] = true, true
-		}
-	}
-	held.Dates = slices.DeleteFunc(held.Dates, func(s claim.Sighting) bool { return later[s.At] })
-	held.Named = slices.DeleteFunc(held.Named, func(id claim.ShortID) bool { return unseen[id] })
-	for _, o := range s.all[:max(place, 0)] {
-		if !sighted(o) {
-			continue
-		}
-		held.Built = held.Built || o.built
-		if o.at <= until {
-			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(s.agent.Name()), At: o.at})
-			held.Named = append(held.Named, o.ID.Short())
-		}
-	}
 }

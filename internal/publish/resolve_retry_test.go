@@ -75,9 +75,9 @@ func TestARetryKeepsTheListOfAPendingResolve(t *testing.T) {
 		}
 		alone, batched := batch(resolveAt(6)), batch(derive, resolveAt(7))
 		observe(3)
-		for _, first := range []*Outcome{alone, batched} {
-			if again := batch(derive, resolveAt(first.at)); !first.Pending || again.Err != nil || first.ID != again.ID {
-				n.t.Errorf("the resolve dated %d gave %v, and then %v, %v", first.at, first.ID, again.ID, again.Err)
+		for at, first := range map[uint64]*Outcome{6: alone, 7: batched} {
+			if again := batch(derive, resolveAt(at)); !first.Pending || again.Err != nil || first.ID != again.ID {
+				n.t.Errorf("the resolve dated %d gave %v, and then %v, %v", at, first.ID, again.ID, again.Err)
 			}
 		}
 	})

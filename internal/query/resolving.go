@@ -14,8 +14,7 @@ import (
 
 // Sightings is what a finding holds for a resolve to close, with the findings that are joined with it.
 type Sightings struct {
-	Findings []claim.FindingID
-	Dates    []claim.Sighting
+	Dates []claim.Sighting
 	// Built says that some claim goes by a built_at, and not by a date.
 	Built bool
 	// Named has each claim that is dated from NamedFrom on. That is 0 unless there are over mostNamed.
@@ -27,13 +26,13 @@ type Sightings struct {
 
 type datedSeq struct{ at, seq uint64 }
 
-// mostNamed leaves room in a resolve for the earlier items of its batch.
+// mostNamed bounds the ids that one resolve reads from the log.
 const mostNamed = claim.MaxNamed * 2 / 3
 
 // SightingsIn returns a finding's, as far as they are dated up to until.
 func (q *Queries) SightingsIn(id claim.FindingID, until uint64) (Sightings, error) {
 	return Answer(context.Background(), q, func(v *View) (Sightings, error) {
-		held := Sightings{Findings: []claim.FindingID{id}}
+		var held Sightings
 		finding, known, err := v.Index.Find(&id)
 		if !known || err != nil {
 			return held, err
@@ -57,11 +56,6 @@ func (held *Sightings) add(v *View, finding, until uint64) error {
 	if err != nil || s.Dead {
 		return err
 	}
-	var f Finding
-	if err := v.Describe(&f, finding); err != nil {
-		return err
-	}
-	held.Findings = append(held.Findings, f.ID)
 	return v.eachEvaluation(&s, func(_ *StepCache, r *Evaluation) error {
 		built := r.Sightings(until, func(c *counting.Claim, date uint64) {
 			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(v.SignerTable.Name(c.Enrolment)), At: date})
@@ -102,7 +96,7 @@ func (held *Sightings) name(v *View) error {
 }
 
 // thin leaves out dates that lie within a span of any list that claim.SeenOf makes, so that they do not grow with the finding.
-// It keeps the latest, with room for a batch to take some away, and each origin's first and last of the rest.
+// It keeps the latest, and each origin's first and last of the rest.
 func (held *Sightings) thin() {
 	const mostLatest = 4 * claim.MaxSeenDates
 	if len(held.Dates) <= mostLatest {

@@ -21,7 +21,7 @@ A lock for each agent would also do for the first, but would be held from sealin
 
 ## What is left
 
-A batch can hold a derivation that will be pending, and a resolve that names it, if the caller works out the id. The first attempt lists the finding's sightings, and a retry only the parent. That is a second claim, which closes nothing more.
+A batch can hold a derivation that will be pending, and a resolve that names it, if the caller works out the id. The first attempt lists the finding's sightings, and a retry only the parent. That is a second claim, which closes nothing more. [Since fixed](11311-a-resolve-in-a-batch-closes-the-wrong-sightings.md).
 
 ## Review
 

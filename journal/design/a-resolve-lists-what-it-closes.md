@@ -24,7 +24,7 @@ Two files of special cases moved or marked sightings whose node held the resolve
 - **The newest root is not enough.** A conclusion kept only its latest root's time. With a slow clock the new root is the earlier, and the listed one hid it.
   A second flag says that there were several, and then the conclusion itself must be listed. `TestAConclusionWithANewRootReopensThoughItsOldRootIsDatedLater`.
 - **One span for all origins** would swallow a slow clock's regression in any hot finding. So spans are by origin, and hide only an origin whose own clock went back into its old span.
-- **A batch.** A resolve lists the items before it. One that waits for its finding to be stored would also see those after it, so their dates are taken out.
+- **A batch.** A resolve lists the items before it. One that waits for its finding to be stored would also see those after it, so their dates were taken out. Superseded: [a batch is stored up to each resolve](../bugs/11311-a-resolve-in-a-batch-closes-the-wrong-sightings.md).
 - **A retry** would list a regression that came since. It takes the list of the held resolve that otherwise has its id. A new one is refused while the disk is in doubt.
 - **A resolve whose parent its node lacks** lists only that parent, since the node cannot know the finding. We had not taught the history checker that, and `TestSplits` failed on such pending resolves.
 - **Expiry** kept each origin's latest sighting, as the one that could be open. It now keeps the latest open one too, and under a total each resolve that closes what later ones do not.

@@ -57,6 +57,15 @@ func (a *Allowances) Spend(agent string, bytes int) error {
 	return nil
 }
 
+// Owe takes more bytes for a request that Spend has let in, however few are left.
+func (a *Allowances) Owe(agent string, bytes int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own := a.of(agent)
+	own.left -= float64(bytes)
+	own.spent += uint64(bytes)
+}
+
 func (a *Allowances) of(agent string) *allowance {
 	if a.byAgent[agent] == nil {
 		a.byAgent[agent] = &allowance{left: a.burst, at: time.Now()}
