@@ -56,9 +56,11 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if err := s.fillResolve(&waiting, claim.FindingID{}, r.Dated); err != nil {
 		return c, err
 	}
-	held, err := s.Store.Held([]claim.ID{waiting.ID(), c.Parents[0]})
-	if err != nil || held[0] != 0 || held[1] != store.Accepted {
-		return waiting, err
+	held, err := s.Store.Held([]claim.ID{p.ID, waiting.ID(), c.Parents[0]})
+	if err != nil || held[0] != 0 { // it was signed with no list, below Version8Level
+		return c, err
+	} else if held[1] != 0 || held[2] != store.Accepted {
+		return waiting, nil
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/release"
 )
 
 func TestARetriedBatchMakesOneResolve(t *testing.T) {
@@ -81,4 +83,19 @@ func TestARetryKeepsTheListOfAPendingResolve(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAPendingResolveKeepsItsIDAsTheLevelRises(t *testing.T) {
+	for _, first := range []int{identity.CountingLevel, Version8Level} {
+		withNodeAtLevel4(t, func(n *datingNode) {
+			n.raiseLevel(first)
+			resolve := in(0, resolveOf(claim.MakeID(1, [32]byte{1})))
+			id := n.say(n.ann, resolve)
+			for level := first + 1; level <= release.Level; level++ {
+				if n.raiseLevel(level); n.say(n.ann, resolve) != id {
+					n.t.Errorf("one from level %d has another id at level %d", first, level)
+				}
+			}
+		})
+	}
 }
