@@ -65,3 +65,9 @@ func (n Named) isValid() bool {
 	}
 	return true
 }
+
+// ClosesParent reports whether a resolve closes its parent whatever that one's date. A node that lacks the parent knows only the clock
+// in its id, which may be later. It then names the parent, and begins its names at that clock.
+func (c *Claim) ClosesParent() bool {
+	return len(c.Parents) == 1 && c.Named.From() == c.Parents[0].Clock() && slices.Contains(slices.Collect(c.Named.IDs), c.Parents[0].Short())
+}

@@ -2,6 +2,7 @@ package counting
 
 import (
 	"cmp"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -45,6 +46,8 @@ type closure struct {
 	// listed is all their dates, and unnamed those from before their names begin.
 	listed, unnamed dateSet
 	named           map[claim.ShortID]struct{}
+	// parents has, by their clocks, those that are closed whatever their dates.
+	parents map[uint64][]claim.ShortID
 }
 
 // add takes in a resolve.
@@ -62,7 +65,11 @@ func (c *closure) add(resolve *claim.Claim) {
 		}
 	}
 	if c.named == nil {
-		c.named = map[claim.ShortID]struct{}{}
+		c.named, c.parents = map[claim.ShortID]struct{}{}, map[uint64][]claim.ShortID{}
+	}
+	if resolve.ClosesParent() {
+		parent := resolve.Parents[0]
+		c.parents[parent.Clock()] = append(c.parents[parent.Clock()], parent.Short())
 	}
 	for id := range resolve.Named.IDs {
 		c.named[id] = struct{}{}
@@ -71,7 +78,9 @@ func (c *closure) add(resolve *claim.Claim) {
 
 // holds reports whether the resolves list a claim itself. Its date is not enough: a new crash can have that of an old one.
 func (c *closure) holds(of *Claim, origin string, shortID func(*Claim) claim.ShortID) bool {
-	if !c.listed.has(origin, of.At) {
+	if parents := c.parents[of.Clock]; len(parents) > 0 && slices.Contains(parents, shortID(of)) {
+		return true
+	} else if !c.listed.has(origin, of.At) {
 		return false
 	} else if c.unnamed.has(origin, of.At) {
 		return true
@@ -95,7 +104,9 @@ func (c *closure) closes(time uint64, of *Claim, origin string, shortID func(*Cl
 	return c.holds(of, origin, shortID)
 }
 
-func (c *closure) bytes() int { return c.listed.bytes() + c.unnamed.bytes() + 24*len(c.named) }
+func (c *closure) bytes() int {
+	return c.listed.bytes() + c.unnamed.bytes() + 24*len(c.named) + 64*len(c.parents)
+}
 
 // times yields those of a live claim: of its roots with no run together, and of each other root's act and report.
 func (r *Evaluation) times(i int32, yield func(time uint64)) {

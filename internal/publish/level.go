@@ -7,6 +7,9 @@ import (
 // Version8Level is the feature level from which every node can read a copy, and the time of a fix.
 const Version8Level = 5
 
+// ParentLevel is the feature level from which every node closes a pending resolve's parent by its id. See claim.ClosesParent.
+const ParentLevel = 6
+
 // CheckLevel refuses a claim that some node of the lab may not be able to read yet.
 func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	level := p.Registry.View().Level()

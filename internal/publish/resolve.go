@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/query"
@@ -51,16 +52,19 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if err != nil {
 		return c, err
 	}
-	// One that waits for its parent is in no finding yet, and so lists only that parent. An earlier attempt may have.
-	waiting := c
-	if err := s.fillResolve(&waiting, claim.FindingID{}, r.Dated); err != nil {
+	// One that waits for its parent is in no finding yet, and so lists only that parent. An earlier attempt may have, at any level.
+	forms := []claim.Claim{c, listingParent(c, r.Dated, 0), listingParent(c, r.Dated, c.Parents[0].Clock())}
+	held, err := s.Store.Held([]claim.ID{p.ID, forms[1].ID(), forms[2].ID(), c.Parents[0]})
+	if err != nil {
 		return c, err
 	}
-	held, err := s.Store.Held([]claim.ID{p.ID, waiting.ID(), c.Parents[0]})
-	if err != nil || held[0] != 0 { // it was signed with no list, below Version8Level
-		return c, err
-	} else if held[1] != 0 || held[2] != store.Accepted {
-		return waiting, nil
+	switch earlier := slices.IndexFunc(held[:len(forms)], func(status store.Status) bool { return status != 0 }); {
+	case earlier >= 0:
+		return forms[earlier], nil
+	case held[3] != store.Accepted && s.Registry.View().Level() < ParentLevel:
+		return forms[1], nil
+	case held[3] != store.Accepted:
+		return forms[2], nil
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
 	if err != nil {
@@ -100,12 +104,21 @@ func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, dated bool
 		return invalid("at", "is needed, since this finding has a sighting with a built_at. Give the time of the fix's commit, "+
 			"so that a crash in the fix reopens the finding, and one in older code does not")
 	}
-	// Its parent may have yet to arrive. A list that is empty would make it a resolve that goes by its date.
-	if parent := c.Parents[0].Clock(); len(held.Dates) == 0 && parent <= until {
-		held.Dates, held.Named = []claim.Sighting{{At: parent}}, []claim.ShortID{c.Parents[0].Short()}
+	if len(held.Dates) == 0 { // a list that is empty would make it a resolve that goes by its date
+		*c = listingParent(*c, dated, 0)
+		return nil
 	}
-	if c.Seen = claim.SeenOf(held.Dates); c.Seen != "" {
-		c.Named = claim.NamedOf(held.NamedFrom, held.Named)
-	}
+	c.Seen, c.Named = claim.SeenOf(held.Dates), claim.NamedOf(held.NamedFrom, held.Named)
 	return nil
+}
+
+// listingParent returns a resolve that lists only the clock in its parent's id, unless that is from after the fix.
+func listingParent(c claim.Claim, dated bool, namedFrom uint64) claim.Claim {
+	if dated {
+		c.FixedAt = c.At
+	}
+	if parent := c.Parents[0]; !dated || parent.Clock() <= c.At {
+		c.Seen, c.Named = claim.SeenOf([]claim.Sighting{{At: parent.Clock()}}), claim.NamedOf(namedFrom, []claim.ShortID{parent.Short()})
+	}
+	return c
 }

@@ -108,16 +108,24 @@ func (r closer) mayListWithin(time span) bool {
 
 // names reports whether its block, if the audit has that, lets c be closed by its own date.
 func (r closer) names(c *claim) bool {
-	b := r.signing.blocks[r.id]
+	return r.hasNameOf(c) || c.at < r.signing.blocks[r.id].NamedFrom
+}
+
+func (r closer) hasNameOf(c *claim) bool {
 	_, hash, _ := strings.Cut(c.id, "-")
-	_, named := slices.BinarySearch(b.Named, hash[:min(len(hash), nameDigits)])
-	return named || c.at < b.NamedFrom
+	_, named := slices.BinarySearch(r.signing.blocks[r.id].Named, hash[:min(len(hash), nameDigits)])
+	return named
 }
 
 // mayListIt reports whether the resolve can list c's own date for it.
 func (r closer) mayListIt(c *claim) bool {
 	unknown := r.signing.blocks[r.id].Version < listingVersion || c.id == ""
-	return (unknown || r.names(c)) && r.mayListWithin(span{int(c.at), int(c.at)})
+	return r.closesByID(c) || (unknown || r.names(c)) && r.mayListWithin(span{int(c.at), int(c.at)})
+}
+
+// closesByID reports whether c is the resolve's parent, and its block names c and begins its names at c's clock.
+func (r closer) closesByID(c *claim) bool {
+	return r.hasNameOf(c) && r.parents[0] == c && r.signing.blocks[r.id].NamedFrom == c.clock
 }
 
 // kindsOf reports whether a time in f can be a built_at, and whether it can be an observation's date.
@@ -180,7 +188,7 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 // lists reports whether its block lists a date for c.
 func (r closer) lists(c *claim, date history.Time) bool {
 	_, listed := slices.BinarySearch(r.signing.blocks[r.id].Seen, date)
-	return listed && (date != c.at || r.names(c))
+	return listed && (date != c.at || r.names(c)) || date == c.at && r.closesByID(c)
 }
 
 // mustHaveSeen goes by the block alone if the node may have lacked the resolve's parent, and so not known its finding.

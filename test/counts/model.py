@@ -182,7 +182,12 @@ class Model:
             tags = bytes(4), digest(m.origin(c))[:4]
             named_by_any = any(c.id[17:33] in r.named for r in resolves)
 
+            clock = int(c.id[:16], 16)
+            by_id = any(r.parents[0] == c.id and r.named_from == clock and c.id[17:33] in r.named for r in resolves)
+
             def listed(at):
+                if by_id and at == c.at:
+                    return True
                 by = [r for r in resolves if at != c.at or named_by_any or at < r.named_from]
                 return any(t in tags and a <= at <= b for r in by for t, a, b in r.seen)
 
