@@ -58,23 +58,41 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if err != nil {
 		return c, err
 	}
-	switch earlier := slices.IndexFunc(held[:len(forms)], func(status store.Status) bool { return status != 0 }); {
-	case earlier >= 0:
+	if earlier := slices.IndexFunc(held[:len(forms)], func(status store.Status) bool { return status != 0 }); earlier >= 0 {
 		return forms[earlier], nil
-	case held[3] != store.Accepted && s.Registry.View().Level() < ParentLevel:
-		return forms[1], nil
-	case held[3] != store.Accepted:
-		return forms[2], nil
+	} else if held[3] != store.Accepted && s.Registry.View().Level() < ParentLevel {
+		return forms[1], s.checkHorizon(&c)
+	} else if held[3] != store.Accepted {
+		return forms[2], s.checkHorizon(&c)
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
 	if err != nil {
 		return c, err
 	}
-	repeats, err := s.repeatResolve(&c, parent.Finding)
-	if !repeats && err == nil {
-		err = s.fillResolve(&c, parent.Finding, r.Dated)
+	if repeats, err := s.repeatResolve(&c, parent.Finding); repeats || err != nil {
+		return c, err
 	}
-	return c, err
+	if err := s.fillResolve(&c, parent.Finding, r.Dated); err != nil {
+		return c, err
+	}
+	return c, s.dateWithinHorizon(&c, r)
+}
+
+// givesItsFix reports whether a draft's time is signed as a FixedAt, which may be from before the horizon.
+func (s *sealer) givesItsFix(r *Draft) bool {
+	return r.Kind == claim.Resolve && r.Dated && s.Registry.View().Level() >= Version8Level
+}
+
+// dateWithinHorizon dates a new resolve now, if its fix is too old to be its date.
+func (s *sealer) dateWithinHorizon(c *claim.Claim, r *Draft) error {
+	if !r.Dated || s.checkHorizon(c) == nil {
+		return nil
+	}
+	if c.At = uint64(r.Now.UnixMicro()); c.At < s.floor {
+		return ErrSlowClock
+	}
+	s.noteDate(c.At)
+	return s.checkHorizon(c)
 }
 
 // repeatResolve makes c a held resolve that differs from it only in what the node fills in, if there is one.
@@ -82,7 +100,8 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 	held, err := s.Queries.ResolvesDated(s.agent.Name(), finding, c.At)
 	for i := range held {
 		attempt := *c
-		if attempt.FixedAt, attempt.Seen, attempt.Named = held[i].FixedAt, held[i].Seen, held[i].Named; attempt.ID() == held[i].ID() {
+		attempt.At, attempt.FixedAt, attempt.Seen, attempt.Named = held[i].At, held[i].FixedAt, held[i].Seen, held[i].Named
+		if attempt.ID() == held[i].ID() {
 			*c = attempt
 			return true, err
 		}
