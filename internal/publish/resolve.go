@@ -69,7 +69,8 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if err != nil {
 		return c, err
 	}
-	if repeats, err := s.repeatResolve(&c, parent.Finding); repeats || err != nil {
+	onlyLooking := s.enrolment != s.agent.Enrolment()
+	if repeats, err := s.repeatResolve(&c, parent.Finding); repeats || err != nil || onlyLooking {
 		return c, err
 	}
 	if err := s.fillResolve(&c, parent.Finding, r.Dated); err != nil {
