@@ -10,7 +10,8 @@ import (
 )
 
 // overtakenAfterRefill reports whether a publish was rightly refused for its `default_at`. Its node has been refilled since that
-// time, and so cannot know of an earlier attempt. And it would have to be moved past a later claim of its agent in that finding.
+// time, and so cannot know of an earlier attempt. And it would have to be moved past a later claim of its agent in that finding,
+// or is a resolve, which would close more than that attempt did.
 func (v view) overtakenAfterRefill(c *claim) bool {
 	if !c.movable || c.unfounded || !strings.Contains(v.Note, `"field":"default_at"`) || !v.refilledSince(c.at) {
 		return false
@@ -18,7 +19,7 @@ func (v view) overtakenAfterRefill(c *claim) bool {
 	if slices.ContainsFunc(c.acks, func(a ack) bool { return a.end <= v.Start && (a.stored() || !v.lostDisk(v.Node, a.start, v.End)) }) {
 		return false // the node has that attempt
 	}
-	return slices.ContainsFunc(c.finding.claims, func(later *claim) bool {
+	return c.request.Kind == httpapi.Resolve || slices.ContainsFunc(c.finding.claims, func(later *claim) bool {
 		opposite := c.states() && later.request.Kind == httpapi.Retract || later.states() && c.request.Kind == httpapi.Retract
 		return opposite && later.agent == c.agent && later.clock >= c.at && later.sent <= v.End && (len(later.acks) > 0 || later.unknown)
 	})
