@@ -183,7 +183,9 @@ class Model:
             named_by_any = any(c.id[17:33] in r.named for r in resolves)
 
             clock = int(c.id[:16], 16)
-            by_id = any(r.parents[0] == c.id and r.named_from == clock and c.id[17:33] in r.named for r in resolves)
+            by_id = any(
+                r.parents[0] == c.id and r.named_from == clock and c.id[17:33] in r.named for r in resolves
+            )
 
             def listed(at):
                 if by_id and at == c.at:
