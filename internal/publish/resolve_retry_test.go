@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/release"
 )
 
 func TestARetriedBatchMakesOneResolve(t *testing.T) {
@@ -75,10 +77,25 @@ func TestARetryKeepsTheListOfAPendingResolve(t *testing.T) {
 		}
 		alone, batched := batch(resolveAt(6)), batch(derive, resolveAt(7))
 		observe(3)
-		for _, first := range []*Outcome{alone, batched} {
-			if again := batch(derive, resolveAt(first.at)); !first.Pending || again.Err != nil || first.ID != again.ID {
-				n.t.Errorf("the resolve dated %d gave %v, and then %v, %v", first.at, first.ID, again.ID, again.Err)
+		for at, first := range map[uint64]*Outcome{6: alone, 7: batched} {
+			if again := batch(derive, resolveAt(at)); !first.Pending || again.Err != nil || first.ID != again.ID {
+				n.t.Errorf("the resolve dated %d gave %v, and then %v, %v", at, first.ID, again.ID, again.Err)
 			}
 		}
 	})
+}
+
+func TestAPendingResolveKeepsItsIDAsTheLevelRises(t *testing.T) {
+	for _, first := range []int{identity.CountingLevel, Version8Level} {
+		withNodeAtLevel4(t, func(n *datingNode) {
+			n.raiseLevel(first)
+			resolve := in(0, resolveOf(claim.MakeID(1, [32]byte{1})))
+			id := n.say(n.ann, resolve)
+			for level := first + 1; level <= release.Level; level++ {
+				if n.raiseLevel(level); n.say(n.ann, resolve) != id {
+					n.t.Errorf("one from level %d has another id at level %d", first, level)
+				}
+			}
+		})
+	}
 }
