@@ -258,11 +258,11 @@ func (w *world) checkEvidence(s *Store, o *oracle, f *expectedFinding) {
 		}
 		for _, m := range f.statements {
 			if o.withheld[m] && slices.ContainsFunc(m.Evidence, isExactly) {
-				want[fmt.Sprint(GivenEvidence{Claim: m.id, Origin: m.by.Origin, Withheld: true})]++
+				want[fmt.Sprint(GivenEvidence{Claim: m.id, Origin: m.by.Origin, Withheld: true, Copy: o.resolve(m).Copy})]++
 			}
 			for _, e := range o.resolve(m).Evidence {
 				if like == "" || strings.EqualFold(e.URI, like) || hex.EncodeToString(e.SHA256) == like { // the URIs are short
-					want[fmt.Sprint(GivenEvidence{Evidence: e, Claim: m.id, Origin: m.by.Origin})]++
+					want[fmt.Sprint(GivenEvidence{Evidence: e, Claim: m.id, Origin: m.by.Origin, Copy: o.resolve(m).Copy})]++
 				}
 			}
 		}
