@@ -3,9 +3,12 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -98,4 +101,48 @@ func TestANodeThatRestartsRemembersThatItHasPassedCalls(t *testing.T) {
 		equal(t, "noting it", l.own.Store.Manifest().Update(func(r *manifest.Record) { r.PassedUntil = math.MaxInt64 }), nil)
 		wantVia(t, l.own.post(request), http.StatusServiceUnavailable, "")
 	})
+}
+
+// Invariant: whatever fails meanwhile, a passed request and all its retries come to what the request would have on a ready node.
+func TestPassedPublishesEqualDirectOnes(t *testing.T) {
+	for seed := range uint64(20) {
+		inGuestLab(t, func(t *testing.T, l *guestLab) {
+			rng, loses := rand.New(rand.NewPCG(seed, 0)), new(atomic.Bool)
+			l.line = func(conn net.Conn) net.Conn { return lossyConn{conn, loses} }
+			twin := l.open(Config{Node: "guest"}, map[string]string{"guest": l.own.token})
+			requests, ids := []string{sighting("crash", "default_at", stamp(time.Now()))}, []string{}
+			dies, ready := rng.IntN(20), 10+rng.IntN(20)
+			for step := range 20 {
+				l.standIn.dead.Store(step >= dies)
+				l.own.mesh.catchingUp.Store(step < ready)
+				request := requests[len(requests)-1]
+				want := twin.post(request)
+				if id, taken := want.json["id"].(string); taken {
+					ids = append(ids, id)
+				}
+				loses.Store(rng.IntN(3) == 0)
+				hasty, cancel := context.WithCancel(t.Context())
+				time.AfterFunc(time.Second/2, cancel)
+				got := l.own.do(hasty, http.MethodPost, PublishPath, strings.NewReader(request))
+				if got.status != http.StatusServiceUnavailable && (got.status != want.status || got.json["id"] != want.json["id"]) {
+					t.Fatalf("seed %d: %s got %s, and directly %s", seed, request, got.text, want.text)
+				}
+				loses.Store(false)
+				time.Sleep(time.Second)
+				retry := requests[rng.IntN(len(requests))]
+				if got, want := l.own.post(retry), twin.post(retry); got.status != want.status || got.json["id"] != want.json["id"] {
+					t.Fatalf("seed %d: a retry of %s got %s, and directly %s", seed, retry, got.text, want.text)
+				}
+				next := sighting("crash", "body", fmt.Sprint(step))
+				if kind := []string{"", "relay", "retract"}[rng.IntN(3)]; kind != "" {
+					next = onParent(kind, ids[rng.IntN(len(ids))])
+				}
+				requests = append(requests, fmt.Sprintf(`%s,"default_at":%q}`, strings.TrimSuffix(next, "}"), stamp(time.Now())))
+			}
+			l.own.mesh.catchingUp.Store(false)
+			if got, want := l.own.get("/v1/ids").json["ids"], twin.get("/v1/ids").json["ids"]; !reflect.DeepEqual(got, want) {
+				t.Errorf("seed %d: it holds %v, and its twin %v", seed, got, want)
+			}
+		})
+	}
 }

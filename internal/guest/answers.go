@@ -13,7 +13,7 @@ import (
 
 var errLongReply = fmt.Errorf("it cannot pass a reply of over %d MiB", MaxReply>>20)
 
-// Own marks an error, if there is one, as ending a call through no fault of the peer's.
+// Own marks an error, if there is one, as ending a call through no fault of the stand-in's.
 func Own(err error) error {
 	if err == nil {
 		return nil

@@ -2,6 +2,7 @@ package guest
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -123,6 +124,13 @@ func (g *Guest) drop(p *peer, cause error) {
 		g.peers, g.nextSearch = slices.Delete(g.peers, i, i+1), time.Time{}
 		g.Log.Info("no longer passing calls to a peer", "peer", p.node.Name, "cause", cause)
 		p.hangUp()
+	}
+}
+
+// dropIfLate drops a peer that has missed a call's deadline. Its beats go on while its disk hangs.
+func (g *Guest) dropIfLate(ctx context.Context, p *peer) {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		g.drop(p, ctx.Err())
 	}
 }
 

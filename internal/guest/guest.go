@@ -312,8 +312,8 @@ func (g *Guest) pass(ctx context.Context, attempt func(*peer) (Answer, retry, er
 		if err == nil {
 			return answer, nil
 		}
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) { // its beats go on while its disk hangs
-			g.drop(p, ctx.Err())
+		if !IsOwn(err) {
+			g.dropIfLate(ctx, p)
 		}
 		if failure = fmt.Errorf("its call to %s failed: %w", p.node.Name, err); next == never || IsOwn(err) || ctx.Err() != nil {
 			break
@@ -370,7 +370,8 @@ func (g *Guest) confirm(ctx context.Context, standIn *peer, counts []Count) erro
 		}
 		switch reply, err := g.ask(ctx, p, Request{Shown: counts}, Hooks{}); {
 		case err != nil && ctx.Err() != nil:
-			return err
+			g.dropIfLate(ctx, p)
+			return Own(err)
 		case err != nil:
 			g.drop(p, err)
 		case reply.Denied != "":

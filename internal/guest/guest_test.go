@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallowreach.example/echomem/claim/sig"
@@ -25,9 +26,9 @@ type fake struct {
 	shows, has float64
 	held       []string
 	// diesSigned has it decline once it has a signature, and refusesSigned answer 410.
-	down, diesSigned, refusesSigned bool
-	shown                           []Showing
-	syncedTo                        time.Time
+	down, hangs, diesSigned, refusesSigned bool
+	shown                                  []Showing
+	syncedTo                               time.Time
 }
 
 func (f *fake) with(change func()) {
@@ -54,6 +55,8 @@ func (f *fake) handle(ctx context.Context, r *Request, sign publish.Sign) (reply
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
+	case f.hangs:
+		<-ctx.Done()
 	case f.down:
 		reply.Declined = "it is down"
 	case len(r.Writes) > 0:
@@ -210,4 +213,20 @@ func TestAGuestOfAnEarlierReleaseIsDeclined(t *testing.T) {
 	if reply, err := l.exchange(Request{}); err != nil || reply.Declined == "" {
 		t.Errorf("its greeting got %+v, %v", reply, err)
 	}
+}
+
+func TestASecondPeerThatMissesADeadlineIsDroppedAndNotTheStandIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, peers := newGuest(t)
+		standIn, second := g.peers[0], g.peers[1]
+		peers[1].with(func() { peers[1].hangs = true })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := g.Read(ctx, Call{Method: http.MethodGet}, "", Hooks{}); err == nil {
+			t.Fatal("a count has gone unconfirmed")
+		}
+		if !g.isStandIn(standIn) || slices.Contains(g.peers, second) {
+			t.Errorf("its stand-in is %s, of %d peers", g.StandIn(), len(g.peers))
+		}
+	})
 }

@@ -13,6 +13,6 @@ After a failure, signed claims are now given to the stand-in as well.
 
 **Left.** If the first attempt followed a retraction, and the node lacks both, a retry at home gets an id with no `after`. That retraction withdraws it, so no count changes.
 
-See the tests in `internal/api/guests_retry_test.go`.
+See the tests in `internal/api/guests_retry_test.go`. `TestPassedPublishesEqualDirectOnes` compares a guest with a ready twin through random faults.
 
 Topic: The API, clients and the page

@@ -67,6 +67,8 @@ These were reasoned, and not run. A rebuild still misses its own 201 if the one 
 that comes just after the takeover does not wait for passed writes, though its coverage is true. If a caller leaves between the signing and the
 stand-in's write, and its retry needs another `after`, the remembered first attempt gives the request a second id at the next switch.
 
+Those three have since been fixed: see [which nodes pass calls](../bugs/11113-which-nodes-pass-calls.md), [takeovers](../bugs/11108-a-takeover-hid-what-a-peer-had-shown.md) and [retries](../bugs/11103-a-passed-request-got-a-second-id.md).
+
 ## Left out
 
 - A claim with a missing parent gets 503. Pending on the stand-in, it would be in a pool that its agent soon cannot see or purge.
