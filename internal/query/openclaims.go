@@ -18,7 +18,7 @@ type OpenClaims struct {
 	// Open counts the earlier ones that are still open, and Closed those that stand but that a resolve has closed.
 	// One that is withdrawn, has expired or has left the group is in neither.
 	Open, Closed int
-	// FellAtResolve is given if some are open and some closed. It says that the last resolve which the node accepted
+	// FellAtResolve is given if some are open and some closed. It says that a resolve since those, or else the last,
 	// left the finding below the threshold, as when it closed one of two witnesses, and a third has come since.
 	FellAtResolve bool
 }
@@ -34,7 +34,7 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, t Threshold, earlier []claim.I
 		return found, err
 	}
 	var latest []uint64
-	var afterResolve uint64
+	var resolves []uint64
 	err = v.withEvaluationOf(parts, s.End, func(d *StepCache, r *Evaluation) error {
 		for _, seq := range known {
 			switch _, r, i, err := d.evaluationWith(v, r, parts, seq, s.End, v.SignerTable); {
@@ -53,21 +53,37 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, t Threshold, earlier []claim.I
 		}
 		for _, c := range d.Claims[:d.below(s.End)] {
 			if c.Role == counting.Resolution {
-				afterResolve = c.Seq + 1
+				resolves = append(resolves, c.Seq)
 			}
 		}
 		return nil
 	})
 	if err == nil && found.Open > 0 && found.Closed > 0 {
-		var then Finding
-		then, _, err = v.ReplayAt(afterResolve, v.SignerTable).Finding(s.Number)
-		found.FellAtResolve = !then.Meets(t)
+		since, _ := slices.BinarySearch(resolves, slices.Max(known))
+		found.FellAtResolve, err = v.fellAtAny(s.Number, t, resolves[max(0, min(since, len(resolves)-1)):])
 	}
 	found.Latest = make([]claim.ID, len(latest))
 	for i := 0; i < len(latest) && err == nil; i++ {
 		found.Latest[i], err = v.IDOf(latest[i])
 	}
 	return found, err
+}
+
+// mostReplayedResolves bounds the work of one question.
+const mostReplayedResolves = 16
+
+// fellAtAny reports whether one of some resolves left a finding below a threshold. With none, or too many to replay,
+// it is taken to have fallen: a second page is better than none.
+func (v *View) fellAtAny(finding uint64, t Threshold, resolves []uint64) (bool, error) {
+	if len(resolves) == 0 || len(resolves) > mostReplayedResolves {
+		return true, nil
+	}
+	for _, seq := range resolves {
+		if then, _, err := v.ReplayAt(seq+1, v.SignerTable).Finding(finding); err != nil || !then.Meets(t) {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // partsAt returns a finding's stage or, if joined, those of its group in order of number.
