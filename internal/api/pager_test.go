@@ -34,6 +34,8 @@ type pagedNode struct {
 	condition client.Condition
 	state     string
 	stop      func()
+	// roundTrip is how long each of the pager's calls takes to arrive.
+	roundTrip time.Duration
 
 	mu         sync.Mutex
 	barred     bool // the pager cannot connect
@@ -48,6 +50,8 @@ func withPagedNode(t *testing.T, threshold client.Threshold, test func(*pagedNod
 		n := &pagedNode{threshold: threshold, state: filepath.Join(t.TempDir(), "state"), stop: func() {}}
 		node := enrolled(t, "dan", "eve")
 		node.keys["joy"] = node.lab.AddCurator("joy", "n0")
+		node.lab.AddNode("n1", "127.0.0.2:1")
+		node.keys["far"] = node.lab.AddAgent("far", "n1")
 		n.pipedNode = &pipedNode{node.openOn(disktest.New()), make(chan net.Conn)}
 		n.store.FollowLab(caughtUp{})
 		n.serving.Store(n.server)
@@ -76,7 +80,17 @@ func (n *pagedNode) dialAsPager(ctx context.Context, network, address string) (n
 	}
 	conn, err := n.dial(ctx, network, address)
 	n.dialled = append(n.dialled, conn)
-	return conn, err
+	return distant{conn, n.roundTrip}, err
+}
+
+type distant struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (d distant) Write(p []byte) (int, error) {
+	time.Sleep(d.delay)
+	return d.Conn.Write(p)
 }
 
 func (n *pagedNode) clientOf(agent string, dial func(context.Context, string, string) (net.Conn, error)) *client.Client {
@@ -154,7 +168,12 @@ func (n *pagedNode) startPlainWatch() {
 // want checks all that is reported since it was last called, and returns the keys.
 func (n *pagedNode) want(reports string) (keys []string) {
 	n.t.Helper()
-	time.Sleep(time.Minute)
+	return n.wantWithin(time.Minute, reports)
+}
+
+func (n *pagedNode) wantWithin(wait time.Duration, reports string) (keys []string) {
+	n.t.Helper()
+	time.Sleep(wait)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	equal(n.t, "the reports", strings.Join(n.reports, " "), reports)

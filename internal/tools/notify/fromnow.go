@@ -122,11 +122,17 @@ func (r *run) eachNamed(ctx context.Context, t client.Threshold, then time.Time,
 	}
 }
 
-func (r *run) skipSubject(ctx context.Context, subject string) error {
-	err := r.askAfterSubject(ctx, subject)
+func (r *run) skipSubject(ctx context.Context, subject string) (err error) {
+	if r.Threshold.Joined {
+		err = r.askAfterGroup(ctx, subject, &r.agenda.soon)
+	} else {
+		err = r.askAfterSubject(ctx, subject, &r.agenda.soon)
+	}
 	for err == nil && r.agenda.hasQuestion() {
-		var now client.Standing
-		if now, err = r.ask(ctx, r.agenda.next()); err == nil && now.Leader == now.ID {
+		var now answer
+		if q, then := r.agenda.next(); q.about == aSubject {
+			err = r.askAfterSubject(ctx, q.name, then)
+		} else if now, err = r.ask(ctx, q.name); err == nil && !now.Fell && now.Leader == now.ID {
 			r.remember(now.ID, r.Selection.knownOf(now.WatchEvent, now.Sightings))
 		}
 	}

@@ -27,6 +27,8 @@ type memory struct {
 	// Standing holds the findings that were reported, and not since as fallen, by id.
 	Standing map[string]known `json:"standing"`
 	Resume   place            `json:"resume,omitzero"`
+	// Falls keeps a node that is behind from undoing one.
+	Falls falls `json:"recent_falls,omitempty"`
 	// Reports counts the reports that were begun.
 	Reports uint64 `json:"reports"`
 	// Unsure is a report that was begun, and may not have been delivered.
@@ -71,6 +73,8 @@ type known struct {
 	// Sightings has some claims that kept it open, and Steps is its version's when those were asked for.
 	Sightings []string `json:"sightings,omitempty"`
 	Steps     int      `json:"steps,omitzero"`
+	// LastAt is the time of its latest sighting, which a state of 0.5.0 has in their place.
+	LastAt time.Time `json:"last_at,omitzero"`
 }
 
 // An entry is a later line of the file. One that begins no report says that none is under way.
@@ -129,6 +133,7 @@ func (m *memory) apply(e entry) {
 	if m.Unsure = e.Begin; e.Begin != nil {
 		m.Reports = e.Begin.Number
 		m.rememberEvent(e.Begin.WatchEvent, e.Sightings)
+		m.Falls.note(e.Begin.WatchEvent)
 		m.doubtPlace(e.Begin.ID)
 	}
 	for id, is := range e.Notes {

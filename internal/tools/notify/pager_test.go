@@ -264,3 +264,87 @@ func TestAMoveAcrossASplitDoesNotPageARegressionTwice(t *testing.T) {
 	after.isOpen, after.resolvedAt = map[string]bool{"first": false, "second": false, "third": true}, fixedAt.Add(time.Hour)
 	on("E", after, "4 -bug", "5 +bug")
 }
+
+// A sideNode has one bug, as one side of a split knows it.
+type sideNode struct {
+	fakeNode
+	// steps counts the bug's claims, by the node on which they were signed.
+	steps    map[string]int
+	majority func() bool
+	// finding has the bug's times.
+	finding client.Finding
+}
+
+func (n *sideNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/v1/watch" {
+		return n.fakeNode.RoundTrip(r)
+	}
+	now := client.Standing{WatchEvent: n.standing("bug"), Leader: "bug", Majority: n.majority()}
+	now.Subject, now.Version.ByNode = "bug", map[string]client.Share{}
+	now.FirstAt, now.LastAt, now.ResolvedAt = n.finding.FirstAt, n.finding.LastAt, n.finding.ResolvedAt
+	for node, steps := range n.steps {
+		now.Version.ByNode[node] = client.Share{Steps: steps}
+	}
+	w := httptest.NewRecorder()
+	_ = json.NewEncoder(w).Encode(now)
+	return w.Result(), nil
+}
+
+func inTouch() bool { return true }
+func cutOff() bool  { return false }
+
+func TestANodeThatIsCutOffUndoesAFallOnlyByNews(t *testing.T) {
+	asked := 0
+	healsLater := func() bool { asked++; return asked > 10 }
+	for name, c := range map[string]struct {
+		steps    map[string]int
+		majority func() bool
+		want     []string
+	}{
+		"it lacks the resolve":             {map[string]int{"a": 1, "b": 1}, cutOff, nil},
+		"it has a new sighting too":        {map[string]int{"a": 1, "b": 1, "c": 1}, cutOff, []string{"3 +bug"}},
+		"it lacks nothing":                 {map[string]int{"a": 2, "b": 1}, cutOff, []string{"3 +bug"}},
+		"the bug still stands at the heal": {map[string]int{"a": 1, "b": 1}, healsLater, []string{"3 +bug"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "state")
+			on := func(name string, node sideNode, want ...string) {
+				node.name = name
+				pageAt(t, client.Threshold{MinCount: 2}, &node, path, want...)
+			}
+			stands := fakeNode{events: []string{"bug"}}
+			on("A", sideNode{fakeNode: stands, majority: inTouch}, "1 +bug")
+			on("B", sideNode{steps: map[string]int{"a": 2, "b": 1}, majority: inTouch}, "2 -bug")
+			on("C", sideNode{majority: inTouch}) // which rewrites the file
+			on("D", sideNode{fakeNode: stands, steps: c.steps, majority: c.majority}, c.want...)
+		})
+	}
+}
+
+func TestAFileWithNoSightingsShowsARegressionOnlyIfTheResolveMayHaveClosedThem(t *testing.T) {
+	const state = `{"format":"echomem-watch","version":1,"selection":{"min_count":2,"open":true},"reports":1,` +
+		`"standing":{"bug":{"subject":"bug","count":2,"last_at":"2026-01-01T12:00:00Z"}}}` + "\n"
+	hour := func(h int) time.Time { return time.Date(2026, 1, 1, h, 0, 0, 0, time.UTC) }
+	regression := []string{"2 -bug", "3 +bug"}
+	for name, c := range map[string]struct {
+		resolved, last int
+		want           []string
+	}{
+		"a fix from before all":      {9, 12, nil},
+		"the same, and a sighting":   {9, 14, nil},
+		"a fix between sightings":    {11, 12, nil},
+		"the same, and one since":    {11, 14, regression},
+		"a later fix":                {13, 14, regression},
+		"the same, and an older run": {13, 12, regression},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "state")
+			if err := os.WriteFile(path, []byte(state), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			node := &sideNode{fakeNode: fakeNode{name: "A", events: []string{"bug"}}, majority: inTouch}
+			node.finding = client.Finding{FirstAt: hour(10), LastAt: hour(c.last), ResolvedAt: hour(c.resolved)}
+			pageAt(t, client.Threshold{MinCount: 2, Open: true}, node, path, c.want...)
+		})
+	}
+}

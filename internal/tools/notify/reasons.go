@@ -35,21 +35,21 @@ func (r *run) follow(ctx context.Context) error {
 	r.agenda.askSoon(slices.Sorted(maps.Keys(r.Resume.Ask))...)
 	for id, was := range r.Standing {
 		if r.Threshold.Open && len(was.Sightings) == 0 { // it was taken from an event, or from an older pager's file
-			r.agenda.idle.push(id)
+			r.agenda.askWhenIdle(id)
 		} else if position == "" {
 			r.agenda.unnamed[id] = true
 		}
 	}
 	for upkeep := time.Tick(upkeepEvery); ; {
-		var question <-chan struct{}
+		var asking <-chan struct{}
 		if r.agenda.hasQuestion() {
-			question = always
+			asking = always
 		}
 		var err error
 		select {
 		case e := <-events:
-			position, err = r.takeAll(ctx, e, events, position)
-		case <-question:
+			position, err = r.takeAll(e, events, position)
+		case <-asking:
 			err = r.askNext(ctx)
 		case <-upkeep:
 			r.agenda.askAfterRipeFalls()
@@ -82,13 +82,13 @@ func (r *run) hinted(fromNow bool) client.Threshold {
 }
 
 func (r *run) conditionWatch() client.Threshold {
-	return client.Threshold{Verdict: r.If.Verdict, MinCount: r.If.Count, Joined: r.Threshold.Joined, Hints: true}
+	return client.Threshold{Verdict: r.If.Verdict, MinCount: r.If.Count, MinNodes: r.Threshold.MinNodes, Joined: r.Threshold.Joined, Hints: true}
 }
 
 // takeAll takes an event and those that have come behind it, and returns the position after them.
-func (r *run) takeAll(ctx context.Context, e event, events <-chan event, position string) (string, error) {
+func (r *run) takeAll(e event, events <-chan event, position string) (string, error) {
 	for left := len(events); ; left-- {
-		if err := r.take(ctx, e); err != nil {
+		if err := r.take(e); err != nil {
 			return position, err
 		}
 		if e.err == nil && r.If.Count == 0 {
@@ -101,17 +101,21 @@ func (r *run) takeAll(ctx context.Context, e event, events <-chan event, positio
 	}
 }
 
-func (r *run) take(ctx context.Context, e event) error {
+// take only puts questions on the agenda, so that no event waits for an answer.
+func (r *run) take(e event) error {
 	switch {
 	case client.Temporary(e.err): // the watch resumes by itself
 		r.Waiting(e.err)
 	case e.err != nil:
 		return e.err
 	case e.Hint == client.Named:
-		r.agenda.askAfterUnnamed()
+		if e.ofCondition || r.If.Count == 0 {
+			r.agenda.judgedAll = true
+			r.agenda.askAfterUnnamed()
+		}
 	case e.ID == "":
 	case e.ofCondition:
-		return r.patiently(ctx, func(ctx context.Context) error { return r.askAfterSubject(ctx, e.Subject) })
+		r.compareCondition(e.WatchEvent)
 	default:
 		r.compare(e.WatchEvent)
 	}
@@ -121,10 +125,8 @@ func (r *run) take(ctx context.Context, e event) error {
 // compare puts on the agenda each finding about which an event differs from the memory.
 func (r *run) compare(e client.WatchEvent) {
 	concerned := r.concernedBy(r.Selection.groupOf(e.Finding))
-	if !e.Fell {
-		for _, id := range r.reportedOf(e.Finding) {
-			r.agenda.restartFall(id)
-		}
+	for _, id := range r.reportedOf(e.Finding) {
+		r.agenda.noteSide(id, !e.Fell)
 	}
 	if len(concerned) != 1 || !r.agrees(e, concerned[0]) {
 		r.agenda.askSoon(concerned...)
@@ -136,7 +138,7 @@ func (r *run) compare(e client.WatchEvent) {
 	// A new watch has not told of any fall, and a resolve that is dated before an earlier one does not show in resolved_at.
 	id := concerned[0]
 	if r.agenda.unnamed[id] && r.Threshold.Open && e.Version.Steps != r.Standing[id].Steps {
-		r.agenda.idle.push(id)
+		r.agenda.askWhenIdle(id)
 	}
 	delete(r.agenda.unnamed, id)
 }
@@ -155,44 +157,68 @@ func (r *run) agrees(e client.WatchEvent, id string) bool {
 	return true
 }
 
-// askAfterSubject is for a subject whose condition may have changed. It bears on the findings of the whole group.
-func (r *run) askAfterSubject(ctx context.Context, subject string) error {
-	t, subjects := r.Threshold, []string{subject}
-	if t.Joined {
-		group, err := r.Node.Group(ctx, subject)
-		if err != nil {
-			return err
-		}
-		subjects = group.Subjects
+// compareCondition puts on the agenda a subject whose condition may have changed. An event that says what the last one did is
+// asked after too, since an answer may have seen the condition fail in between, but only when the pager is idle.
+func (r *run) compareCondition(e client.WatchEvent) {
+	a, changed := &r.agenda, e.Hint == client.Regrouped
+	for _, id := range r.Selection.groupOf(e.Finding) {
+		changed = changed || a.judged[id] == e.Fell
+		mark(a.judged, id, !e.Fell)
 	}
-	for _, subject := range subjects {
-		for f, err := range r.Node.AllFindings(ctx, client.FindingQuery{Subject: subject, Verdict: t.Verdict, Links: t.Links}) {
-			if err != nil {
-				return err
-			}
-			r.agenda.askSoon(f.ID)
-		}
+	to, q := &a.idle, question{aSubject, e.Subject}
+	if changed && a.judgedAll {
+		to = &a.soon
 	}
-	return nil
+	if r.Threshold.Joined {
+		q.about = aGroup
+	}
+	a.put(to, q)
 }
 
-// askNext puts a question that gets no answer behind the others, so that one finding cannot hold them all up.
-func (r *run) askNext(ctx context.Context) error {
-	id := r.agenda.next()
-	now, err := r.ask(ctx, id)
+// askNext puts a question that gets no answer behind the others, so that one cannot hold them all up.
+func (r *run) askNext(ctx context.Context) (err error) {
+	var now answer
+	q, then := r.agenda.next()
+	switch q.about {
+	case aGroup:
+		err = r.askAfterGroup(ctx, q.name, then)
+	case aSubject:
+		err = r.askAfterSubject(ctx, q.name, then)
+	case aFinding:
+		now, err = r.ask(ctx, q.name)
+	}
 	if r.waitedOut(ctx, err) {
-		r.agenda.cancelFall(id)
-		r.agenda.idle.push(id)
+		r.agenda.cancelFall(q.name)
+		r.agenda.put(&r.agenda.idle, q)
 		return nil
-	} else if err != nil {
+	} else if err != nil || q.about != aFinding {
 		return err
 	}
 	return r.settle(now)
 }
 
+func (r *run) askAfterGroup(ctx context.Context, subject string, then *queue) error {
+	group, err := r.Node.Group(ctx, subject)
+	for _, subject := range group.Subjects {
+		r.agenda.drop(question{aGroup, subject}) // this answer serves for those
+		r.agenda.put(then, question{aSubject, subject})
+	}
+	return err
+}
+
+func (r *run) askAfterSubject(ctx context.Context, subject string, then *queue) error {
+	for f, err := range r.Node.AllFindings(ctx, client.FindingQuery{Subject: subject, Verdict: r.Threshold.Verdict, Links: r.Threshold.Links}) {
+		if err != nil {
+			return err
+		}
+		r.agenda.put(then, question{aFinding, f.ID})
+	}
+	return nil
+}
+
 func (r *run) savePlace(position string) error {
 	if position != "" && r.agenda.size() <= mostSavedQuestions {
-		now := place{position, r.agenda.all()}
+		now := place{position, r.agenda.findings()}
 		if now.EventID != r.Resume.EventID || !maps.Equal(now.Ask, r.Resume.Ask) {
 			if err := r.add(entry{Resume: &now}); err != nil {
 				return err

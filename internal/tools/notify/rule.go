@@ -2,7 +2,6 @@ package notify
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -17,38 +16,48 @@ const (
 	minorityPoll = time.Second
 )
 
-// ask returns how a finding stands now.
-func (r *run) ask(ctx context.Context, id string) (client.Standing, error) {
-	was, reported := r.Standing[id]
-	return r.Node.Standing(ctx, id, client.Question{Threshold: r.Threshold, If: r.If, Reported: reported, Sightings: was.Sightings})
-}
-
 // settle reports how an answer differs from the memory. A joined bug keeps the finding by which it was first reported,
 // though an older one joins it. If two that were reported prove to be one, the younger falls.
-func (r *run) settle(now client.Standing) error {
+func (r *run) settle(now answer) error {
 	was, reported := r.Standing[now.ID]
 	if !reported {
 		return r.rise(now)
 	}
-	if now.Fell || r.reportedOf(now.Finding)[0] != now.ID {
-		return r.fall(now, was)
+	if now.heirs == nil && !slices.Contains(was.Group, now.ID) { // any heirs no longer stand by it
+		r.agenda.askSoon(was.Group...)
+	}
+	isDuplicate := now.heirs == nil && r.reportedOf(now.Finding)[0] != now.ID
+	if now.Fell || isDuplicate {
+		return r.fall(now.Standing)
 	}
 	r.agenda.cancelFall(now.ID)
 	is := r.Selection.knownOf(now.WatchEvent, now.Sightings)
+	if now.heirs != nil {
+		is.Group = now.heirs
+	}
+	var err error
 	switch {
-	case r.Threshold.Open && regressed(now, was, is):
-		fall, rise := Report{WatchEvent: now.WatchEvent, Regressed: true}, Report{WatchEvent: now.WatchEvent, Regressed: true}
-		fall.Fell = true
-		if err := r.report(fall, nil); err != nil {
-			return err
-		}
-		return r.report(rise, now.Sightings)
+	case r.Threshold.Open && regressed(now.Standing, was, is):
+		err = r.regress(now.Standing)
 	case r.Threshold.Changes && is.Count != was.Count:
-		return r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
-	case isBehind(now, was):
-		return nil
+		err = r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
+	case isBehind(now.Standing, was):
+		was.Group = is.Group // by which the watch's events are tied to it
+		is = was
+	}
+	if err != nil {
+		return err
 	}
 	return r.note(now.ID, is)
+}
+
+func (r *run) regress(now client.Standing) error {
+	fall, rise := Report{WatchEvent: now.WatchEvent, Regressed: true}, Report{WatchEvent: now.WatchEvent, Regressed: true}
+	fall.Fell = true
+	if err := r.report(fall, nil); err != nil {
+		return err
+	}
+	return r.report(rise, now.Sightings)
 }
 
 // regressed reports whether a resolve has closed all the sightings that a standing finding was remembered by, or enough to make it fall.
@@ -59,7 +68,20 @@ func regressed(now client.Standing, was, is known) bool {
 	}
 	// A state of release 0.5.0 has a ResolvedAt and no Resolves.
 	resolvedSince := is.ResolvedAt.After(was.ResolvedAt) || was.Resolves > 0 && is.Resolves > was.Resolves
+	if !was.LastAt.IsZero() {
+		return resolvedSince && mayHaveClosed(now.Joined(), is.ResolvedAt, was.LastAt)
+	}
 	return now.Closed > 0 || resolvedSince
+}
+
+// mayHaveClosed is for a finding that is remembered only by the time of its last sighting. A resolve from before that
+// has left it open, and can have made the finding fall and return only if it has been seen since.
+func mayHaveClosed(f client.Finding, resolvedAt, lastAt time.Time) bool {
+	if !resolvedAt.Before(lastAt) {
+		return true
+	}
+	closesNone := f.Group == nil && resolvedAt.Before(f.FirstAt)
+	return !closesNone && f.LastAt.After(lastAt)
 }
 
 // isBehind reports whether a node that is cut off lacks some of the remembered sightings. Its own may be ones that a resolve
@@ -69,13 +91,17 @@ func isBehind(now client.Standing, was known) bool {
 }
 
 // rise reports a finding that stands, unless its group has been reported, or has another leader. Then that one is asked after.
-func (r *run) rise(now client.Standing) error {
+// Nor does it undo a fall on a node that is cut off, and has merely not heard of the cause.
+func (r *run) rise(now answer) error {
+	r.agenda.cancelFall(now.ID)
 	switch others := r.reportedOf(now.Finding); {
-	case now.Fell:
+	case now.Fell, now.inherited:
 	case len(others) > 0:
 		r.agenda.askSoon(others...)
 	case now.Leader != now.ID:
 		r.agenda.askSoon(now.Leader)
+	case !now.Majority && r.Falls.overtake(r.Selection.groupOf(now.Finding), now.Version):
+		r.agenda.awaitFall(now.ID, time.Time{}, minorityPoll)
 	default:
 		return r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
 	}
@@ -83,7 +109,7 @@ func (r *run) rise(now client.Standing) error {
 }
 
 // fall reports a finding that has been down for fallTime on a node that is in touch with over half of the lab.
-func (r *run) fall(now client.Standing, was known) error {
+func (r *run) fall(now client.Standing) error {
 	if !now.Majority {
 		r.agenda.awaitFall(now.ID, time.Time{}, minorityPoll)
 		return nil
@@ -94,10 +120,8 @@ func (r *run) fall(now client.Standing, was known) error {
 		return nil
 	}
 	r.agenda.cancelFall(now.ID)
+	delete(r.agenda.up, now.ID)
 	now.Fell = true
-	if now.Subject == "" { // it has expired
-		now.Subject, now.Verdict = was.Subject, was.Verdict
-	}
 	return r.report(Report{WatchEvent: now.WatchEvent}, nil)
 }
 
