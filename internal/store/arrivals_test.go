@@ -91,3 +91,20 @@ func TestAWatchResumesAfterAKillThatFollowsAVoid(t *testing.T) {
 		eventsOf(t, resumed)
 	})
 }
+
+func TestAnArrivalOutlastsAPowerCutASecondLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, fs := newWorld(t, 1, 4), disktest.New()
+		s := w.open(fs)
+		s.FollowLab(inSync{})
+		for range 2 {
+			m := w.loners(1, 300)[0]
+			ingest(t, s, m)
+			must(t, s.Sync())
+			time.Sleep(1100 * time.Millisecond)
+			r, err := w.open(fs.Crash(nil)).Claim(m.id)
+			must(t, err)
+			w.equal("its time is known", r.AcceptedAt != 0, true)
+		}
+	})
+}

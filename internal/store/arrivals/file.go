@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,8 +16,8 @@ import (
 	"tallowreach.example/echomem/internal/disk"
 )
 
-// The file is entries of one size, each big-endian and followed by its CRC-32. They are appended with no flush,
-// so they outlive the process, and a power cut may take the last few. The CRC starts from the format's name.
+// The file is entries of one size, each big-endian and followed by its CRC-32. They outlive the process
+// once they are appended, and a power cut after Flush. The CRC starts from the format's name.
 var (
 	entrySize  = binary.Size(entry{}) + crc32.Size
 	formatSeed = crc32.ChecksumIEEE([]byte("echomem arrivals 1"))
@@ -37,6 +38,8 @@ type file struct {
 	saved    int
 	outdated bool
 	thinAt   int
+	// unflushed is set by an append, and named once the file's name is durable.
+	unflushed, named bool
 	// replacing is set during that, since it takes two flushes.
 	replacing atomic.Bool
 }
@@ -175,8 +178,28 @@ func (f *file) append(spans []span) (err error) {
 		f.open = opened
 	}
 	if _, err = f.open.WriteAt(encode(spans[f.saved:]), int64(f.saved*entrySize)); err == nil {
-		f.saved = len(spans)
+		f.saved, f.unflushed = len(spans), true
 	}
+	return err
+}
+
+// Flush makes what has been appended durable, and holds up no Save. It must not run beside Tend or Close.
+func (t *Timeline) Flush() error {
+	f := &t.file
+	f.mu.Lock()
+	open, due := f.open, f.unflushed
+	f.unflushed = false
+	f.mu.Unlock()
+	if open == nil || !due {
+		return nil
+	}
+	err := open.Sync()
+	if err == nil && !f.named {
+		err = f.fs.SyncDir(filepath.Dir(f.path))
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.named, f.outdated = err == nil, f.outdated || err != nil // a failed flush may have dropped what was written
 	return err
 }
 
