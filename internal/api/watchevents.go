@@ -79,7 +79,10 @@ func (s *server) startOfEvent(e *watch.Event) ([]byte, error) {
 	b := buffers.Get().(*bytes.Buffer)
 	defer recycle(b)
 	b.WriteString("id: " + e.EventID + "\ndata: ")
-	err := writeJSON(b, &client.WatchEvent{Finding: findingWith(e.Finding, e.Joined), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version), Hint: client.Hint(e.Hint)})
+	err := writeJSON(b, &client.WatchEvent{
+		Finding: findingWith(e.Finding, e.Joined), Fell: e.Fell, OwnEvidence: e.OwnEvidence, Version: s.versionOf(e.Version),
+		Hint: client.Hint(e.Hint), Past: client.Past(e.Past), Subjects: e.Subjects,
+	})
 	b.WriteString("\n\n")
 	return bytes.Clone(bytes.TrimSuffix(b.Bytes(), noView)), err
 }

@@ -18,10 +18,10 @@ A node that had been down for a day before the pager's start lacks that day's bu
 We expected an old bug that is seen again meanwhile to go unpaged now. It is still paged: a watch gives a finding's newest numbers unless later news overtakes them, and the rule of dates then applies.
 That rule has to stay, for the case below.
 
-## What is left (8501b)
+## What was left (8501b)
 
 A node that returns with an empty disk gets old and new claims alike in its first fill. The watch then begins at the end of that fill, and only dates tell what is new.
-On three real nodes, the backdated bug was paged when the node kept its disk, and skipped when it did not (one run each). Only the other nodes know when they had what.
+On three real nodes, the backdated bug was paged when the node kept its disk, and skipped when it did not (one run each). Only the other nodes know when they had what. [11408](11408-from-now-asked-a-node-that-could-not-know.md) ended this, and the rule of dates.
 
 ## Review
 

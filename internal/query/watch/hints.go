@@ -24,7 +24,7 @@ const (
 // noteNamed adds the event Named, if it is due.
 func (w *Watch) noteNamed(b *batch) {
 	if w.query.Hints && !w.named && w.at.scan != scanOfStanding {
-		b.add(&Event{EventID: w.Position(), Hint: Named})
+		b.add(&Event{EventID: w.Position(), Hint: Named, Past: w.past})
 		w.named = true
 	}
 }
@@ -46,6 +46,18 @@ func (s *shift) regrouped(subject string) (bool, error) {
 		return false, err
 	}
 	return !slices.Equal(slices.Sorted(slices.Values(before.Subjects)), slices.Sorted(slices.Values(after.Subjects))), nil
+}
+
+// subjectsAtStart returns those that were joined with one when the watch began, if it has hints and is naming what stood then.
+func (w *Watch) subjectsAtStart(s *shift, subject string) ([]string, error) {
+	if !w.query.Hints || w.at.scan != scanOfStanding {
+		return nil, nil
+	}
+	group, err := s.after.GroupOf(subject)
+	if err != nil || group.TooMany || len(group.Subjects) < 2 {
+		return nil, err
+	}
+	return group.Subjects, nil
 }
 
 // hintAtGroup takes a claim of a linked subject in place of a scan, if the claim can change only its own group's numbers.

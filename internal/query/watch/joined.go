@@ -191,6 +191,9 @@ func (w *Watch) examineLinked(s *shift, finding uint64, b *batch) error {
 	}
 	err := w.fillJoined(e, s, finding)
 	if err == nil {
+		e.Subjects, err = w.subjectsAtStart(s, e.Finding.Subject)
+	}
+	if err == nil {
 		b.add(e)
 	}
 	return err

@@ -2,23 +2,31 @@ package notify
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"tallowreach.example/echomem/client"
 )
 
-// promptAnswer is how soon after the first start an answer must come to be taken as of that start.
+// promptAnswer is how soon after the first start a watch must open to be taken as of that start.
 const promptAnswer = time.Second
 
 // skipAtOnce skips what stands, if the node answers promptly. If not, it leaves the time of this start in SkipBefore.
+// A watch names what stood when it opened, however long that takes.
 func (r *run) skipAtOnce(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, promptAnswer)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	started := time.Now()
-	if err := r.skipAsOf(ctx, time.Time{}); err != nil {
-		clear(r.Standing)
-		clear(r.joinedTo)
-		r.SkipBefore = started
+	limit := time.AfterFunc(promptAnswer, cancel)
+	defer limit.Stop()
+	r.SkipBefore = time.Now()
+	stood, err := r.whatStood(ctx, time.Time{}, func() error {
+		if limit.Stop(); r.path == "" {
+			return nil
+		}
+		return r.rewrite() // since the time of the first start must outlast a restart
+	})
+	if err == nil {
+		r.skip(stood)
 	}
 }
 
@@ -27,114 +35,122 @@ func (r *run) skipPast(ctx context.Context) error {
 	if r.SkipBefore.IsZero() {
 		return nil
 	}
-	ahead, err := r.Node.ClockAhead(ctx)
+	present, err := r.whatStoodDespiteDrops(ctx, time.Time{})
 	if err != nil {
 		return err
 	}
-	return r.skipAsOf(ctx, r.SkipBefore.Add(-ahead))
+	ahead, err := r.Node.ClockAhead(ctx) // only now, since a node corrects its clock as it becomes ready
+	if err != nil {
+		return err
+	}
+	then := r.SkipBefore.Add(-ahead)
+	stood, err := r.whatStoodDespiteDrops(ctx, then)
+	if err != nil {
+		return err
+	}
+	r.skip(stood)
+	r.Doubted = map[string]bool{}
+	for id, f := range present.findings {
+		_, skipped := r.Standing[id]
+		// A node that was down lacked what the lab confirmed meanwhile. That looks just like news with old dates.
+		mayBeOld := !f.latest.After(then) || stood.unsure[id] && !f.earliest.After(then)
+		mark(r.Doubted, id, mayBeOld && !skipped)
+	}
+	return nil
 }
 
-// skipAsOf takes all that stood at some time as reported, or at present if that is zero. The pager goes on from there.
-func (r *run) skipAsOf(ctx context.Context, then time.Time) error {
-	r.agenda = newAgenda()
-	skip := r.skipConfirmed
-	if r.If.Count > 0 {
-		skip = r.skipJudged
+// skip takes all that surely stood as reported. The pager goes on from there.
+func (r *run) skip(stood naming) {
+	for id, f := range stood.findings {
+		r.remember(id, f.known)
 	}
+	r.SkipBefore = time.Time{}
+	if r.If.Count == 0 {
+		r.Resume = place{stood.position, stood.unsure}
+	}
+}
+
+// A naming is what a new watch gives before its first news.
+type naming struct {
+	findings map[string]named
+	// unsure has those that may have come to stand only after the time that was asked for. They are not among findings.
+	unsure   map[string]bool
+	position string
+}
+
+type named struct {
+	known
+	// subjects has those of its group then.
+	subjects         []string
+	earliest, latest time.Time
+}
+
+func (r *run) whatStoodDespiteDrops(ctx context.Context, then time.Time) (naming, error) {
 	for {
-		if err := skip(ctx, then); !lostPlace(err) {
-			return err
+		if stood, err := r.whatStood(ctx, then, func() error { return nil }); !lostPlace(err) {
+			return stood, err
 		}
 	}
 }
 
-func (r *run) skipConfirmed(ctx context.Context, then time.Time) error {
-	ask := map[string]bool{}
-	for id := range r.Standing { // an earlier try named these, and they may have fallen since
-		ask[id] = true
+// whatStood returns what met the threshold and any condition at a time, or at present if that is zero.
+// It calls opened once the node has fixed that moment.
+func (r *run) whatStood(ctx context.Context, then time.Time, opened func() error) (stood naming, err error) {
+	watches := []client.Threshold{r.hinted(false)}
+	if r.If.Count > 0 {
+		watches = append(watches, r.conditionWatch())
 	}
-	position, err := r.eachNamed(ctx, r.hinted(false), then, func(e client.WatchEvent) error {
-		if mayBeNews(e, then) {
-			ask[e.ID] = true
-		} else {
-			r.remember(e.ID, r.Selection.knownOf(e, nil))
+	streams := make([]*client.Stream[client.WatchEvent], len(watches))
+	for i, t := range watches {
+		t.AsOf = then
+		if streams[i], err = r.Node.Watch(ctx, t, ""); err != nil {
+			return stood, err
 		}
-		return nil
-	})
-	if err == nil {
-		r.Resume = place{position, ask}
+		defer streams[i].Close()
 	}
-	return err
+	if err = opened(); err == nil {
+		stood, err = r.readNaming(ctx, streams[0], then)
+	}
+	if err != nil || r.If.Count == 0 {
+		return stood, err
+	}
+	judged, err := r.readNaming(ctx, streams[1], then)
+	met := map[string]bool{}
+	for _, f := range judged.findings {
+		met[f.Subject] = true
+		for _, subject := range f.subjects {
+			met[subject] = true
+		}
+	}
+	maps.DeleteFunc(stood.findings, func(_ string, f named) bool { return !met[f.Subject] })
+	return stood, err
 }
 
-// mayBeNews reports whether a finding that is named as of some time has a claim that is dated later.
-// A node that has filled an empty disk since cannot tell when the lab had what, and only dates can. So an old bug that was seen again is paged too.
-func mayBeNews(e client.WatchEvent, then time.Time) bool {
-	return !then.IsZero() && e.Version.Latest.After(then)
-}
-
-// skipJudged is for a pager with a condition. Both that and the threshold must have been met.
-func (r *run) skipJudged(ctx context.Context, then time.Time) error {
-	_, err := r.eachNamed(ctx, r.conditionWatch(), then, func(e client.WatchEvent) error {
-		if mayBeNews(e, then) {
-			return nil
-		}
-		return r.skipSubject(ctx, e.Subject)
-	})
-	if err != nil || then.IsZero() {
-		return err
-	}
-	stood := map[string]known{} // those of them that were at the threshold then, as they were
-	_, err = r.eachNamed(ctx, r.hinted(false), then, func(e client.WatchEvent) error {
-		if _, stands := r.Standing[e.ID]; stands && !mayBeNews(e, then) {
-			stood[e.ID] = r.Selection.knownOf(e, nil)
-		}
-		return nil
-	})
-	clear(r.Standing)
-	clear(r.joinedTo)
-	for id, was := range stood {
-		r.remember(id, was)
-	}
-	return err
-}
-
-// eachNamed calls fn with each finding that a new watch with hints names as standing, and returns the position after them.
-func (r *run) eachNamed(ctx context.Context, t client.Threshold, then time.Time, fn func(client.WatchEvent) error) (string, error) {
-	t.AsOf = then
-	stream, err := r.Node.Watch(ctx, t, "")
-	if err != nil {
-		return "", err
-	}
-	defer stream.Close()
+// readNaming takes what a new watch with hints names.
+func (r *run) readNaming(ctx context.Context, stream *client.Stream[client.WatchEvent], then time.Time) (naming, error) {
+	n := naming{findings: map[string]named{}, unsure: map[string]bool{}}
 	for {
 		switch e := next(stream); {
 		case r.waitedOut(ctx, e.err):
 		case e.err != nil:
-			return "", e.err
+			return n, e.err
 		case e.Hint == client.Named:
-			return e.position, nil
+			n.position = e.position
+			n.setAsideUnsure(e.Past, then)
+			return n, nil
 		case e.ID != "" && !e.Fell:
-			if err := fn(e.WatchEvent); err != nil {
-				return "", err
-			}
+			n.findings[e.ID] = named{r.Selection.knownOf(e.WatchEvent, nil), e.Subjects, e.Version.Earliest, e.Version.Latest}
 		}
 	}
 }
 
-func (r *run) skipSubject(ctx context.Context, subject string) (err error) {
-	if r.Threshold.Joined {
-		err = r.askAfterGroup(ctx, subject, &r.agenda.soon)
-	} else {
-		err = r.askAfterSubject(ctx, subject, &r.agenda.soon)
-	}
-	for err == nil && r.agenda.hasQuestion() {
-		var now answer
-		if q, then := r.agenda.next(); q.about == aSubject {
-			err = r.askAfterSubject(ctx, q.name, then)
-		} else if now, err = r.ask(ctx, q.name); err == nil && !now.Fell && now.Leader == now.ID {
-			r.remember(now.ID, r.Selection.knownOf(now.WatchEvent, now.Sightings))
+// setAsideUnsure goes by what the node says of its start. If it says nothing, only dates can tell.
+func (n *naming) setAsideUnsure(past client.Past, then time.Time) {
+	for id, f := range n.findings {
+		byDate := past == "" && !then.IsZero() && f.latest.After(then)
+		if past == client.PastLater || byDate {
+			n.unsure[id] = true
+			delete(n.findings, id)
 		}
 	}
-	return err
 }

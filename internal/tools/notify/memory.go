@@ -24,6 +24,8 @@ type memory struct {
 	Name string `json:"name,omitempty"`
 	// SkipBefore is the first start of a pager from now, until it has learnt what stood then.
 	SkipBefore time.Time `json:"skip_before,omitzero"`
+	// Doubted holds the findings that may have stood then, and have yet to be reported.
+	Doubted map[string]bool `json:"doubted,omitempty"`
 	// Standing holds the findings that were reported, and not since as fallen, by id.
 	Standing map[string]known `json:"standing"`
 	Resume   place            `json:"resume,omitzero"`
@@ -156,6 +158,7 @@ func (m *memory) doubtPlace(id string) {
 }
 
 func (m *memory) rememberEvent(e client.WatchEvent, sightings []string) {
+	delete(m.Doubted, e.ID)
 	if e.Fell {
 		m.forget(e.ID)
 	} else {

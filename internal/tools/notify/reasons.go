@@ -32,7 +32,13 @@ func (r *run) follow(ctx context.Context) error {
 	if err := r.open(ctx, events); err != nil {
 		return err
 	}
-	r.agenda.askSoon(slices.Sorted(maps.Keys(r.Resume.Ask))...)
+	for _, id := range slices.Sorted(maps.Keys(r.Resume.Ask)) {
+		if r.Doubted[id] { // there may be all the lab's old bugs
+			r.agenda.askWhenIdle(id)
+		} else {
+			r.agenda.askSoon(id)
+		}
+	}
 	for id, was := range r.Standing {
 		if r.Threshold.Open && len(was.Sightings) == 0 { // it was taken from an event, or from an older pager's file
 			r.agenda.askWhenIdle(id)

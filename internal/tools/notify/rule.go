@@ -96,6 +96,7 @@ func (r *run) rise(now answer) error {
 	r.agenda.cancelFall(now.ID)
 	switch others := r.reportedOf(now.Finding); {
 	case now.Fell, now.inherited:
+		delete(r.Doubted, now.ID)
 	case len(others) > 0:
 		r.agenda.askSoon(others...)
 	case now.Leader != now.ID:
@@ -103,7 +104,7 @@ func (r *run) rise(now answer) error {
 	case !now.Majority && r.Falls.overtake(r.Selection.groupOf(now.Finding), now.Version):
 		r.agenda.awaitFall(now.ID, time.Time{}, minorityPoll)
 	default:
-		return r.report(Report{WatchEvent: now.WatchEvent}, now.Sightings)
+		return r.report(Report{WatchEvent: now.WatchEvent, InDoubt: r.Doubted[now.ID]}, now.Sightings)
 	}
 	return nil
 }

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/tools/notify"
+)
+
+func fromNow(t client.Threshold) client.Threshold {
+	t.FromNow = true
+	return t
+}
+
+func TestFromNowSkipsWhatStoodOnAReadyNodeHoweverLongThatTakes(t *testing.T) {
+	for _, condition := range []client.Condition{{}, twiceExploitable} {
+		for _, roundTrip := range []time.Duration{300 * time.Millisecond, 2 * time.Second} {
+			t.Run(fmt.Sprint(condition, " at ", roundTrip), func(t *testing.T) {
+				withPagedNode(t, fromNow(joinedCrashes), func(n *pagedNode) {
+					n.raiseLevel()
+					n.condition, n.roundTrip = condition, roundTrip
+					for i := range 5 {
+						n.judge(fmt.Sprint("old", i), "reported", "exploitable")
+					}
+					n.judge("crash", "reported")
+					n.judge("analysis", "exploitable")
+					n.join("crash", "analysis")
+					defer n.keepBusy("reported", "old0", "crash")()
+					n.startPager()
+					n.judge("new", "reported", "exploitable")
+					n.want("+new")
+					equal(t, "in doubt", slices.ContainsFunc(n.heard, func(r notify.Report) bool { return r.InDoubt }), false)
+				})
+			})
+		}
+	}
+}
+
+func TestFromNowPagesABugThatALaterLinkConfirms(t *testing.T) {
+	withPagedNode(t, fromNow(joinedCrashes), func(n *pagedNode) {
+		n.raiseLevel()
+		n.condition = twiceExploitable
+		for _, name := range []string{"joined before", "joined after"} {
+			n.judge(name, "reported")
+			n.judge(name+", analysed", "exploitable")
+		}
+		n.join("joined before", "joined before, analysed")
+		n.unseen(func() {
+			n.startPager()
+			n.join("joined after", "joined after, analysed")
+		})
+		n.want("+joined after")
+	})
+}
+
+// A first fill brings old and new claims alike, and so do the records.
+func TestFromNowPagesInDoubtWhatARefilledNodeCannotPlace(t *testing.T) {
+	for _, condition := range []client.Condition{{}, twiceExploitable} {
+		for _, plain := range []bool{false, true} {
+			t.Run(fmt.Sprint(condition, " plain=", plain), func(t *testing.T) {
+				withPagedNode(t, fromNow(joinedCrashes), func(n *pagedNode) {
+					n.condition = condition
+					n.unseen(func() {
+						n.restart(func() { n.disk = disktest.New() })
+						if plain {
+							n.startPlainWatch()
+						} else {
+							n.startPager()
+						}
+						for agent := range 2 {
+							for _, verdict := range []string{"reported", "exploitable"} {
+								n.publish(n.agents[agent], dated(observe("backdated", verdict), time.Now().Add(-time.Hour)))
+							}
+						}
+						n.judge("new", "reported", "exploitable")
+						n.store.FollowLab(caughtUp{})
+						time.Sleep(2 * time.Second)
+					})
+					time.Sleep(time.Minute)
+					n.stop()
+					var told []string
+					for _, r := range n.heard {
+						told = append(told, fmt.Sprint(r.Subject, " ", r.InDoubt))
+					}
+					slices.Sort(told)
+					equal(t, "the reports, and whether each is in doubt", fmt.Sprint(told), "[backdated true new false]")
+				})
+			})
+		}
+	}
+}
