@@ -75,7 +75,7 @@ type known struct {
 	// Sightings has some claims that kept it open, and Steps is its version's when those were asked for.
 	Sightings []string `json:"sightings,omitempty"`
 	Steps     int      `json:"steps,omitzero"`
-	// LastAt is the time of its latest sighting, which a state of 0.5.0 has in their place.
+	// LastAt is the time of its latest sighting, if it was reported without them, as by 0.5.0.
 	LastAt time.Time `json:"last_at,omitzero"`
 }
 
@@ -161,9 +161,13 @@ func (m *memory) rememberEvent(e client.WatchEvent, sightings []string) {
 	delete(m.Doubted, e.ID)
 	if e.Fell {
 		m.forget(e.ID)
-	} else {
-		m.remember(e.ID, m.Selection.knownOf(e, sightings))
+		return
 	}
+	is := m.Selection.knownOf(e, sightings)
+	if m.Selection.Open && len(sightings) == 0 {
+		is.LastAt = e.Joined().LastAt
+	}
+	m.remember(e.ID, is)
 }
 
 func (m *memory) remember(id string, is known) {

@@ -322,8 +322,14 @@ func TestANodeThatIsCutOffUndoesAFallOnlyByNews(t *testing.T) {
 }
 
 func TestAFileWithNoSightingsShowsARegressionOnlyIfTheResolveMayHaveClosedThem(t *testing.T) {
-	const state = `{"format":"echomem-watch","version":1,"selection":{"min_count":2,"open":true},"reports":1,` +
-		`"standing":{"bug":{"subject":"bug","count":2,"last_at":"2026-01-01T12:00:00Z"}}}` + "\n"
+	const start, bug = `{"format":"echomem-watch","version":1,"selection":{"min_count":2,"open":true},`, `"subject":"bug","count":2,"last_at":"2026-01-01T12:00:00Z"`
+	t.Run("in the first line", func(t *testing.T) { checkRegressions(t, start+`"reports":1,"standing":{"bug":{`+bug+"}}}\n") })
+	t.Run("in a later line", func(t *testing.T) {
+		checkRegressions(t, start+`"standing":{}}`+"\n"+`{"begin":{"id":"bug","report":1,`+bug+"}}\n{}\n")
+	})
+}
+
+func checkRegressions(t *testing.T, state string) {
 	hour := func(h int) time.Time { return time.Date(2026, 1, 1, h, 0, 0, 0, time.UTC) }
 	regression := []string{"2 -bug", "3 +bug"}
 	for name, c := range map[string]struct {
