@@ -48,13 +48,23 @@ func (s *shift) regrouped(subject string) (bool, error) {
 	return !slices.Equal(slices.Sorted(slices.Values(before.Subjects)), slices.Sorted(slices.Values(after.Subjects))), nil
 }
 
+// mostSubjectBytes keeps an event within the megabyte that clients read, however its text is escaped.
+const mostSubjectBytes = 64 << 10
+
+func sizeOf(subjects []string) (bytes int) {
+	for _, subject := range subjects {
+		bytes += len(subject)
+	}
+	return bytes
+}
+
 // subjectsAtStart returns those that were joined with one when the watch began, if it has hints and is naming what stood then.
 func (w *Watch) subjectsAtStart(s *shift, subject string) ([]string, error) {
 	if !w.query.Hints || w.at.scan != scanOfStanding {
 		return nil, nil
 	}
 	group, err := s.after.GroupOf(subject)
-	if err != nil || group.TooMany || len(group.Subjects) < 2 {
+	if err != nil || group.TooMany || len(group.Subjects) < 2 || sizeOf(group.Subjects) > mostSubjectBytes {
 		return nil, err
 	}
 	return group.Subjects, nil
