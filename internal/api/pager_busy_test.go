@@ -3,12 +3,14 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/query"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -223,6 +225,27 @@ func TestAConditionNeedsAsManyNodesAsTheThreshold(t *testing.T) {
 				n.want("")
 				during(n, func() { n.seeElsewhere("bug", "exploitable") })
 				n.want("+bug")
+			})
+		})
+	}
+}
+
+func TestARegressionIsPagedThoughOneAgentMadeAllTheLatestSightings(t *testing.T) {
+	for absence, during := range absences {
+		t.Run(absence, func(t *testing.T) {
+			withPagedNode(t, stillOpen, func(n *pagedNode) {
+				n.raiseLevel()
+				bug := n.see("bug", 1)
+				fixedAt := time.Now()
+				time.Sleep(time.Minute)
+				n.see("bug", slices.Repeat([]int{0}, 2*query.MostSightings)...)
+				n.startPager()
+				n.want("+bug")
+				during(n, func() {
+					n.resolveByFix(bug.ID, time.Since(fixedAt))
+					n.see("bug", 2)
+				})
+				n.want("-bug +bug")
 			})
 		})
 	}

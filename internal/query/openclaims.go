@@ -46,11 +46,7 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, t Threshold, earlier []claim.I
 				found.Closed++
 			}
 		}
-		for i := d.below(s.End) - 1; i >= 0 && len(latest) < MostSightings; i-- {
-			if r.IsOpen(i) {
-				latest = append(latest, d.Claims[i].Seq)
-			}
-		}
+		latest = v.chooseSightings(d.Claims[:d.below(s.End)], r, t)
 		for _, c := range d.Claims[:d.below(s.End)] {
 			if c.Role == counting.Resolution {
 				resolves = append(resolves, c.Seq)
@@ -67,6 +63,35 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, t Threshold, earlier []claim.I
 		found.Latest[i], err = v.IDOf(latest[i])
 	}
 	return found, err
+}
+
+// chooseSightings returns the seqs of some open claims, the last first. It prefers those that the threshold needs,
+// so that no resolve can make the finding fall and leave them all open.
+func (v *View) chooseSightings(claims []counting.Claim, r *Evaluation, t Threshold) (seqs []uint64) {
+	// choose takes the latest claim for each of so many keys.
+	choose := func(most int, keyOf func(*counting.Claim) (key any, counts bool)) {
+		seen := map[any]bool{}
+		for i := len(claims) - 1; i >= 0 && len(seen) < most && len(seqs) < MostSightings; i-- {
+			if !r.IsOpen(i) {
+				continue
+			}
+			if key, counts := keyOf(&claims[i]); counts && !seen[key] {
+				seen[key] = true
+				if !slices.Contains(seqs, claims[i].Seq) {
+					seqs = append(seqs, claims[i].Seq)
+				}
+			}
+		}
+	}
+	bySeq := func(c *counting.Claim) (any, bool) { return c.Seq, true }
+	choose(1, bySeq)
+	choose(t.MinNodes, func(c *counting.Claim) (any, bool) { return v.SignerTable.Node(c.Enrolment), c.Role == counting.Own })
+	choose(t.MinMethods, func(c *counting.Claim) (any, bool) { return c.Method, c.Method != 0 })
+	choose(t.MinCount, func(c *counting.Claim) (any, bool) { return v.SignerTable.Origin(c.Enrolment), c.Role == counting.Own })
+	choose(MostSightings, bySeq)
+	slices.Sort(seqs)
+	slices.Reverse(seqs)
+	return seqs
 }
 
 // mostReplayedResolves bounds the work of one question.
