@@ -34,8 +34,15 @@ type visit struct {
 	node  identity.Node
 	agent claim.EnrolmentID
 	via   string
-	// received is when it came. clock is what the guest's clock read no later than that.
+	send  func(guest.Answer) error
+	// received is when it began to come. clock is what the guest's clock read no later than that.
 	received, clock time.Time
+}
+
+// started returns when the guest did, or a later moment. If this node's clocks have stood still, its old watermarks look as much younger as its time is behind.
+func (v *visit) started() time.Time {
+	behind := max(0, v.clock.Sub(v.received))
+	return v.received.Add(-max(0, v.Age-behind))
 }
 
 type visitKey struct{}
@@ -44,13 +51,17 @@ type visitKey struct{}
 func (s *server) ServeGuest(ctx context.Context, conn net.Conn, from identity.Node) {
 	share := s.limits.guests.ShareOf(from.Name)
 	if share.Grow(1) != nil {
-		_ = conn.Close()
+		guest.TurnAway(conn)
 		return
 	}
 	defer share.Release()
-	guest.Serve(ctx, conn, func(ctx context.Context, r *guest.Request, sign publish.Sign) guest.Reply {
-		v := &visit{Guest: publish.Guest{Sign: sign, Age: time.Duration(r.GuestFor) * time.Microsecond}, node: from, via: s.Node, received: time.Now(), clock: r.Clock}
-		reply := guest.Reply{WrongClock: r.Clock.Sub(s.Mesh.Now()).Abs() > clocks.Tolerance}
+	guest.Serve(ctx, conn, func(ctx context.Context, r *guest.Request, caller guest.Caller) guest.Reply {
+		v := &visit{
+			Guest: publish.Guest{Sign: caller.Sign, Age: time.Duration(r.GuestFor) * time.Microsecond},
+			node:  from, via: s.Node, send: caller.Send, received: caller.Began, clock: r.Clock,
+		}
+		labTime := s.Mesh.Now().Add(-time.Since(caller.Began))
+		reply := guest.Reply{WrongClock: r.Clock.Sub(labTime).Abs() > clocks.Tolerance}
 		if err := s.host(ctx, r, v, &reply); err != nil {
 			return guest.Reply{Declined: withoutReady(err.Error()), WrongClock: reply.WrongClock}
 		}
@@ -80,7 +91,7 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 	}
 	switch {
 	case r.Process == 0:
-		err = await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.received.Add(-v.Age), r.KeptDisk), nil })
+		err = s.admitGuest(ctx, v, r.Holders)
 		reply.Process, reply.Summary = s.process, s.Registry.View().Summary()
 	case r.Process != s.process:
 		err = errors.New("it has restarted")
@@ -98,30 +109,45 @@ func (s *server) host(ctx context.Context, r *guest.Request, v *visit, reply *gu
 	return err
 }
 
+// admitGuest waits until this node holds all that a guest must show.
+func (s *server) admitGuest(ctx context.Context, v *visit, holders []claim.EnrolmentID) error {
+	if err := await(ctx, func() (bool, error) { return s.Mesh.MayStandIn(v.node, v.started(), len(holders) > 0), nil }); err != nil {
+		return err
+	}
+	stays := map[claim.EnrolmentID]bool{}
+	for _, n := range s.Registry.View().Permanent() {
+		stays[n.Enrolment] = true
+	}
+	if slices.ContainsFunc(holders, func(id claim.EnrolmentID) bool { return !stays[id] }) {
+		return errors.New("a node has left the lab, perhaps with the only other copy of a claim of the caller's")
+	}
+	return nil
+}
+
 // standIn answers a call through the same routes as any other.
 func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answer guest.Answer, err error) {
-	if call.ShownAgo != 0 {
-		if err := s.AwaitSync(ctx, v.received.Add(-time.Duration(call.ShownAgo)*time.Microsecond)); err != nil {
+	for _, shown := range call.Shown {
+		if err := s.AwaitSync(ctx, shown.Moment(v.received)); err != nil {
 			return answer, err
 		}
 	}
-	v.agent = call.Agent
+	v.agent, v.Corrections, v.LacksShown = call.Agent, call.Corrections, s.lacksAny(call.Shown, v.received)
 	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, string(call.URI), bytes.NewReader(call.Body))
 	if err != nil {
 		return answer, err
 	}
-	w := &recorder{header: http.Header{}}
+	w := &recorder{header: http.Header{}, send: v.send}
 	if _, pattern := s.mux.Handler(request); !slices.Contains(passed, pattern) || !s.record(w, request) {
-		w = &recorder{header: w.header}
-		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and cannot pass this call, or a reply of over %d MiB", guest.MaxReply>>20))
+		if w.sent {
+			return answer, errors.New("its reply broke off")
+		}
+		w = &recorder{header: w.header, send: v.send}
+		newCall(w, request).refuse(refuse(client.ProblemCatchingUp, "this node is catching up, and cannot pass this call"))
 	}
 	if w.status >= http.StatusInternalServerError {
 		err = s.mayHost(v.node) // another may do better
 	}
-	return guest.Answer{
-		Status: w.status, Connected: w.header.Get(client.ConnectedHeader), SyncedAt: w.header.Get(client.SyncedAtHeader),
-		RetryAfter: w.header.Get("Retry-After"), Body: w.body.Bytes(),
-	}, err
+	return w.part(), err
 }
 
 // record reports whether a reply is whole. Like the HTTP server, it survives a handler's panic.
@@ -135,11 +161,13 @@ func (s *server) record(w *recorder, r *http.Request) (whole bool) {
 	return true
 }
 
-// A recorder keeps a reply, up to guest.MaxReply.
+// A recorder keeps one part of a reply, and sends it on when more comes. So a handler holds its shares until the line has taken its reply, as for any caller.
 type recorder struct {
 	header http.Header
 	status int
-	body   bytes.Buffer
+	body   []byte
+	send   func(guest.Answer) error
+	sent   bool
 }
 
 func (w *recorder) Header() http.Header    { return w.header }
@@ -147,10 +175,22 @@ func (w *recorder) WriteHeader(status int) { w.status = status }
 func (w *recorder) Flush()                 {}
 
 func (w *recorder) Write(p []byte) (int, error) {
-	if w.body.Len()+len(p) > guest.MaxReply {
-		return 0, errors.New("the reply is too large to pass")
+	if len(w.body) > 0 && len(w.body)+len(p) > guest.PartBytes {
+		w.sent = true
+		if err := w.send(w.part()); err != nil {
+			return 0, err
+		}
+		w.body = w.body[:0]
 	}
-	return w.body.Write(p)
+	w.body = append(w.body, p...)
+	return len(p), nil
+}
+
+func (w *recorder) part() guest.Answer {
+	return guest.Answer{
+		Status: w.status, Connected: w.header.Get(client.ConnectedHeader), SyncedAt: w.header.Get(client.SyncedAtHeader),
+		RetryAfter: w.header.Get("Retry-After"), Body: w.body,
+	}
 }
 
 // await returns errBehind unless something comes to hold within syncWithin.
@@ -179,13 +219,14 @@ func (s *server) AwaitSync(ctx context.Context, moment time.Time) error {
 	})
 }
 
-// Hold is that of a guest.Store. It brings back no claim that may have expired.
+// Hold is that of a guest.Store. It brings back no claim that is known to have expired. One that may have was judged within the minute.
 func (s *server) Hold(ctx context.Context, writes []guest.Write) error {
 	blocks := make([]claim.Block, len(writes))
 	for i, w := range writes {
 		blocks[i] = claim.Block{Payload: w.Payload, Signature: w.Signature}
 	}
-	results, err := s.Store.Ingest(blocks, store.IngestOptions{Copy: true, Horizon: s.reach, Admit: func(clock uint64) bool { return clock >= s.reach() }})
+	horizon := func() uint64 { return max(s.Collector.LabHorizon(), s.abandoned()) }
+	results, err := s.Store.Ingest(blocks, store.IngestOptions{Copy: true, Horizon: horizon, Admit: func(clock uint64) bool { return clock >= horizon() }})
 	if err != nil {
 		return err
 	}
@@ -227,21 +268,21 @@ func (s *server) confirm(ctx context.Context, counts []guest.Count, asked time.T
 	return denied, err
 }
 
+// reaches allows for a finding's count to have fallen since a ready stand-in could have read it.
 func (s *server) reaches(ctx context.Context, shown *guest.Count) (bool, error) {
-	var own client.Finding
 	if id, err := parseID("id", shown.ID); err == nil {
 		held, err := s.Queries.Claim(id)
 		c := claimOf(&held)
 		return err == nil && c.Count != nil && float64(*c.Count) >= shown.Count, err
 	} else if id, err := parseFindingID("id", shown.ID); err == nil {
-		f, _, _, err := s.Queries.ReadFinding(ctx, id, false, false)
-		if err != nil {
-			return false, err
-		}
-		own = findingOf(f)
+		return s.Queries.WasLately(ctx, id, syncWithin, func(f query.Finding) bool { return bearsOut(findingOf(f), shown) })
 	}
+	return false, nil
+}
+
+func bearsOut(own client.Finding, shown *guest.Count) bool {
 	same := func(shown *string, own string) bool { return shown == nil || *shown == own }
 	return same(shown.Subject, own.Subject) && same(shown.Verdict, own.Verdict) &&
 		float64(own.Count) >= shown.Count && float64(own.OpenCount) >= shown.Open &&
-		float64(own.JoinedCount) >= shown.Joined && float64(own.JoinedOpenCount) >= shown.JoinedOpen, nil
+		float64(own.JoinedCount) >= shown.Joined && float64(own.JoinedOpenCount) >= shown.JoinedOpen
 }

@@ -33,7 +33,13 @@ func (s *sealer) listSightings(p *Outcome, r *Draft) error {
 	if s.Registry.View().Level() < Version8Level {
 		return nil
 	}
-	c, err := agree(s, p.ID, func() (claim.Claim, error) { return s.listed(p, r) })
+	var c claim.Claim
+	var err error
+	if s.unstored { // it will be postponed, and must not decide for any attempt
+		c, err = s.listed(p, r)
+	} else {
+		c, err = agree(s, p.ID, func() (claim.Claim, error) { return s.listed(p, r) })
+	}
 	if err == nil {
 		p.block, p.ID, err = claim.Seal(c, nil)
 	}
@@ -46,24 +52,48 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if err != nil {
 		return c, err
 	}
-	// One that waits for its parent is in no finding yet, and so lists only that parent. An earlier attempt may have.
-	waiting := c
-	if err := s.fillResolve(&waiting, claim.FindingID{}, p, r.Dated); err != nil {
+	// One that waits for its parent is in no finding yet, and so lists only that parent. An earlier attempt may have, at any level.
+	forms := []claim.Claim{c, listingParent(c, r.Dated, 0), listingParent(c, r.Dated, c.Parents[0].Clock())}
+	held, err := s.Store.Held([]claim.ID{p.ID, forms[1].ID(), forms[2].ID(), c.Parents[0]})
+	if err != nil {
 		return c, err
 	}
-	held, err := s.Store.Held([]claim.ID{waiting.ID(), c.Parents[0]})
-	if err != nil || held[0] != 0 || held[1] == store.Pending {
-		return waiting, err
+	if earlier := slices.IndexFunc(held[:len(forms)], func(status store.Status) bool { return status != 0 }); earlier >= 0 {
+		return forms[earlier], nil
+	} else if held[3] != store.Accepted && s.Registry.View().Level() < ParentLevel {
+		return forms[1], s.checkHorizon(&c)
+	} else if held[3] != store.Accepted {
+		return forms[2], s.checkHorizon(&c)
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
 	if err != nil {
 		return c, err
 	}
-	repeats, err := s.repeatResolve(&c, parent.Finding)
-	if !repeats && err == nil {
-		err = s.fillResolve(&c, parent.Finding, p, r.Dated)
+	onlyLooking := s.enrolment != s.agent.Enrolment()
+	if repeats, err := s.repeatResolve(&c, parent.Finding); repeats || err != nil || onlyLooking {
+		return c, err
 	}
-	return c, err
+	if err := s.fillResolve(&c, parent.Finding, r.Dated); err != nil {
+		return c, err
+	}
+	return c, s.dateWithinHorizon(&c, r)
+}
+
+// givesItsFix reports whether a draft's time is signed as a FixedAt, which may be from before the horizon.
+func (s *sealer) givesItsFix(r *Draft) bool {
+	return r.Kind == claim.Resolve && r.Dated && s.Registry.View().Level() >= Version8Level
+}
+
+// dateWithinHorizon dates a new resolve now, if its fix is too old to be its date.
+func (s *sealer) dateWithinHorizon(c *claim.Claim, r *Draft) error {
+	if !r.Dated || s.checkHorizon(c) == nil {
+		return nil
+	}
+	if c.At = uint64(r.Now.UnixMicro()); c.At < s.floor {
+		return ErrSlowClock
+	}
+	s.noteDate(c.At)
+	return s.checkHorizon(c)
 }
 
 // repeatResolve makes c a held resolve that differs from it only in what the node fills in, if there is one.
@@ -71,7 +101,8 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 	held, err := s.Queries.ResolvesDated(s.agent.Name(), finding, c.At)
 	for i := range held {
 		attempt := *c
-		if attempt.FixedAt, attempt.Seen, attempt.Named = held[i].FixedAt, held[i].Seen, held[i].Named; attempt.ID() == held[i].ID() {
+		attempt.At, attempt.FixedAt, attempt.Seen, attempt.Named = held[i].At, held[i].FixedAt, held[i].Seen, held[i].Named
+		if attempt.ID() == held[i].ID() {
 			*c = attempt
 			return true, err
 		}
@@ -80,7 +111,7 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 }
 
 // fillResolve gives a new resolve its FixedAt, Seen and Named. A date that the agent chose is the fix's, and it closes nothing later.
-func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome, dated bool) error {
+func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, dated bool) error {
 	until := uint64(math.MaxUint64)
 	if dated {
 		c.FixedAt, until = c.At, c.At
@@ -89,42 +120,38 @@ func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, p *Outcome
 	if err != nil {
 		return err
 	}
-	s.addBatch(&held, p, until)
-	if held.Built && !dated {
+	if held.Built && !dated && !s.unstored {
 		return invalid("at", "is needed, since this finding has a sighting with a built_at. Give the time of the fix's commit, "+
 			"so that a crash in the fix reopens the finding, and one in older code does not")
 	}
-	// Its parent may have yet to arrive. A list that is empty would make it a resolve that goes by its date.
-	if parent := c.Parents[0].Clock(); len(held.Dates) == 0 && parent <= until {
-		held.Dates, held.Named = []claim.Sighting{{At: parent}}, []claim.ShortID{c.Parents[0].Short()}
+	seen := claim.SeenOf(held.Dates)
+	// What a total has dropped cannot be listed, and would pass for a regression if an absent node or a restore brought it back.
+	if far := s.farHorizon(); far != 0 {
+		end := min(far-1, until) + 1
+		seen, held.NamedFrom = seen.WithAllBefore(end), max(held.NamedFrom, end)
 	}
-	if c.Seen = claim.SeenOf(held.Dates); c.Seen != "" {
-		c.Named = claim.NamedOf(held.NamedFrom, held.Named)
+	if seen == "" { // which would make it a resolve that goes by its date
+		*c = listingParent(*c, dated, 0)
+	} else {
+		c.Seen, c.Named = seen, claim.NamedOf(held.NamedFrom, held.Named)
 	}
 	return nil
 }
 
-// addBatch adds the items that come before a resolve in its batch. It takes away those that follow, which a postponed one finds stored.
-func (s *sealer) addBatch(held *query.Sightings, resolve *Outcome, until uint64) {
-	sighted := func(o *Outcome) bool {
-		return o.Err == nil && o.kind.States() && slices.Contains(held.Findings, o.finding)
+func (s *sealer) farHorizon() uint64 {
+	if s.FarHorizon == nil || s.Registry.View().Level() < FarSpanLevel {
+		return 0
 	}
-	place, later, unseen := slices.Index(s.all, resolve), map[uint64]bool{}, map[claim.ShortID]bool{}
-	for _, o := range s.all[place+1:] {
-		if sighted(o) {
-			later[o.at], unseen[o.ID.Short()] = true, true
-		}
+	return s.FarHorizon()
+}
+
+// listingParent returns a resolve that lists only the clock in its parent's id, unless that is from after the fix.
+func listingParent(c claim.Claim, dated bool, namedFrom uint64) claim.Claim {
+	if dated {
+		c.FixedAt = c.At
 	}
-	held.Dates = slices.DeleteFunc(held.Dates, func(s claim.Sighting) bool { return later[s.At] })
-	held.Named = slices.DeleteFunc(held.Named, func(id claim.ShortID) bool { return unseen[id] })
-	for _, o := range s.all[:max(place, 0)] {
-		if !sighted(o) {
-			continue
-		}
-		held.Built = held.Built || o.built
-		if o.at <= until {
-			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(s.agent.Name()), At: o.at})
-			held.Named = append(held.Named, o.ID.Short())
-		}
+	if parent := c.Parents[0]; !dated || parent.Clock() <= c.At {
+		c.Seen, c.Named = claim.SeenOf([]claim.Sighting{{At: parent.Clock()}}), claim.NamedOf(namedFrom, []claim.ShortID{parent.Short()})
 	}
+	return c
 }

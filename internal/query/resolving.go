@@ -14,8 +14,7 @@ import (
 
 // Sightings is what a finding holds for a resolve to close, with the findings that are joined with it.
 type Sightings struct {
-	Findings []claim.FindingID
-	Dates    []claim.Sighting
+	Dates []claim.Sighting
 	// Built says that some claim goes by a built_at, and not by a date.
 	Built bool
 	// Named has each claim that is dated from NamedFrom on. That is 0 unless there are over mostNamed.
@@ -27,13 +26,13 @@ type Sightings struct {
 
 type datedSeq struct{ at, seq uint64 }
 
-// mostNamed leaves room in a resolve for the earlier items of its batch.
+// mostNamed bounds the ids that one resolve reads from the log.
 const mostNamed = claim.MaxNamed * 2 / 3
 
 // SightingsIn returns a finding's, as far as they are dated up to until.
 func (q *Queries) SightingsIn(id claim.FindingID, until uint64) (Sightings, error) {
 	return Answer(context.Background(), q, func(v *View) (Sightings, error) {
-		held := Sightings{Findings: []claim.FindingID{id}}
+		var held Sightings
 		finding, known, err := v.Index.Find(&id)
 		if !known || err != nil {
 			return held, err
@@ -57,11 +56,6 @@ func (held *Sightings) add(v *View, finding, until uint64) error {
 	if err != nil || s.Dead {
 		return err
 	}
-	var f Finding
-	if err := v.Describe(&f, finding); err != nil {
-		return err
-	}
-	held.Findings = append(held.Findings, f.ID)
 	return v.eachEvaluation(&s, func(_ *StepCache, r *Evaluation) error {
 		built := r.Sightings(until, func(c *counting.Claim, date uint64) {
 			held.Dates = append(held.Dates, claim.Sighting{Origin: claim.TagOf(v.SignerTable.Name(c.Enrolment)), At: date})
@@ -102,7 +96,7 @@ func (held *Sightings) name(v *View) error {
 }
 
 // thin leaves out dates that lie within a span of any list that claim.SeenOf makes, so that they do not grow with the finding.
-// It keeps the latest, with room for a batch to take some away, and each origin's first and last of the rest.
+// It keeps the latest, and each origin's first and last of the rest.
 func (held *Sightings) thin() {
 	const mostLatest = 4 * claim.MaxSeenDates
 	if len(held.Dates) <= mostLatest {
@@ -123,7 +117,7 @@ func (held *Sightings) thin() {
 	held.Dates = slices.AppendSeq(kept, maps.Values(earliest))
 }
 
-// ResolvesDated returns an origin's resolves with one date in a finding, withdrawn ones too.
+// ResolvesDated returns an origin's resolves in a finding whose requests gave one time, withdrawn ones too.
 func (q *Queries) ResolvesDated(origin string, id claim.FindingID, at uint64) ([]claim.Claim, error) {
 	return Answer(context.Background(), q, func(v *View) (resolves []claim.Claim, err error) {
 		finding, known, err := v.Index.Find(&id)
@@ -135,15 +129,25 @@ func (q *Queries) ResolvesDated(origin string, id claim.FindingID, at uint64) ([
 			return nil, err
 		}
 		err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
-			for i := range n {
-				if c := &d.Claims[i]; c.Role == counting.Resolution && c.At == at && v.SignerTable.Name(c.Enrolment) == origin {
-					resolves = append(resolves, *v.signed(&err)(c))
-				}
-			}
+			resolves, err = v.resolvesDated(d.Claims[:n], origin, at)
 			return err
 		})
 		return resolves, err
 	})
+}
+
+// resolvesDated is ResolvesDated among some claims. A time from before the horizon was signed only as the FixedAt of a later resolve.
+func (v *View) resolvesDated(claims []counting.Claim, origin string, at uint64) (resolves []claim.Claim, err error) {
+	for i := range claims {
+		c := &claims[i]
+		if c.Role != counting.Resolution || c.At < at || v.SignerTable.Name(c.Enrolment) != origin {
+			continue
+		}
+		if signed := v.signed(&err)(c); signed.At == at || signed.FixedAt == at {
+			resolves = append(resolves, *signed)
+		}
+	}
+	return resolves, err
 }
 
 // signed reads a claim's block. It leaves any error in *err.
