@@ -65,6 +65,7 @@ type Misdated struct {
 	UncoveredIDs []string     `json:"uncovered_ids,omitempty" doc:"Up to 100 of those."`
 	Doubts       []string     `json:"doubts,omitempty" doc:"Each reason why the void may leave something, in a phrase for people."`
 	Claims       int          `json:"claims,omitzero" doc:"Only a node of 0.5.0 gives it: how many claims it would name."`
+	Spans        any          `json:"spans,omitempty" doc:"Ignore it. Beside named it is a sentence, so that a program of 0.5.0, which expects a list here, fails and does not leave those claims in silence."`
 }
 
 // NamedClaim is a claim that a void names.
@@ -87,7 +88,9 @@ type Fall struct {
 
 // PreviewVoid says what voiding what an agent dated or made in [since, until) would do. It changes nothing.
 func (c *Client) PreviewVoid(ctx context.Context, agent string, since, until time.Time) (Falls, error) {
-	return preview[Falls](ctx, c, "void", params{}.text("agent", agent).time("since", since).time("until", until))
+	falls, err := preview[Falls](ctx, c, "void", params{}.text("agent", agent).time("since", since).time("until", until))
+	falls.Misdated.Spans = nil
+	return falls, err
 }
 
 // PreviewVoidAfter is PreviewVoid for what an agent published after a claim.

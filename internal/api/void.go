@@ -58,6 +58,9 @@ func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ e
 	for _, c := range found.Named {
 		shown.Named = append(shown.Named, client.NamedClaim{ID: c.ID.String(), At: timeOf(c.At)})
 	}
+	if len(found.Named) > 0 && len(spans) > 0 {
+		shown.Spans = "only the void of 0.6.0 or later can withdraw the named claims"
+	}
 	falls, err := s.preview(j, view.IfVoided(params.Agent, found.Named, spans...))
 	if len(shown.Named)+len(shown.Doubts) > 0 {
 		falls.Misdated = shown
