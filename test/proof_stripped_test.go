@@ -45,8 +45,8 @@ func TestAProofOfANewLabFailsWithoutItsSignature(t *testing.T) {
 	}
 }
 
-// Such a file is byte for byte one that 0.5.0 could have written, so only its reader can know that it should be signed.
-func TestAProofOfOlderAgentsFailsWithoutItsSignatureIfOneIsExpected(t *testing.T) {
+// Such a file is byte for byte one that 0.5.0 could have written, so only its reader can know that it need not be signed.
+func TestAProofOfOlderAgentsFailsWithoutItsSignatureUnlessNoneIsExpected(t *testing.T) {
 	t.Parallel()
 	l := lab.Up(t, lab.Plan{Nodes: 1, Binary: lab.ReleasedBinary(t)})
 	l.Stop(0)
@@ -54,8 +54,10 @@ func TestAProofOfOlderAgentsFailsWithoutItsSignatureIfOneIsExpected(t *testing.T
 	l.Start(0)
 	l.AwaitReady(0)
 	path := strippedProof(t, l)
-	same(t, "why an older proof fails", whyNotVerified(t, l, path), "")
-	if why := whyNotVerified(t, l, path, "--signed"); !strings.Contains(why, "no node has signed it") {
-		t.Errorf("verify says %q", why)
+	same(t, "why an older proof fails", whyNotVerified(t, l, path, "--signed=false"), "")
+	for _, flags := range [][]string{nil, {"--signed"}} {
+		if why := whyNotVerified(t, l, path, flags...); !strings.Contains(why, "no node has signed it") {
+			t.Errorf("with %q, verify says %q", flags, why)
+		}
 	}
 }

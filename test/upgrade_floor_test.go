@@ -126,7 +126,7 @@ func TestAnOlderStoreIsCountedByThePresentRulesAndItsProofByItsOwn(t *testing.T)
 	authority := get[struct{ Authority string }](a, "/v1/status").Authority
 	for proof, want := range map[string]int{before: 1, after: 0} {
 		var report struct{ Count int }
-		must(t, json.Unmarshal(l.MustRun(a.Client, "verify", proof, "--trust", authority, "--json"), &report))
+		must(t, json.Unmarshal(l.MustRun(a.Client, "verify", proof, "--trust", authority, "--json", "--signed=false"), &report))
 		same(t, "the count of the proof from "+filepath.Base(proof), report.Count, want)
 	}
 }

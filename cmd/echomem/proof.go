@@ -97,7 +97,7 @@ func verifyProof(cmd *cobra.Command, path, trust string, asJSON, withClaims, sig
 	}
 	report, err := proof.Verify(cmd.Context(), file, authority)
 	if err == nil && signedOnly && report.Signed == nil {
-		err = errors.New("no node has signed it, so anything may have been left out")
+		err = errors.New("no node has signed it, so anything may have been left out; if you know that release 0.5.0 or older exported it, give --signed=false")
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not verified: %w", path, err)

@@ -67,7 +67,7 @@ func newVerifyCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&trust, "trust", "", "with FILE: the lab's key, which is the authority in a node's status")
 	cmd.Flags().BoolVar(&withClaims, "claims", false, "with FILE: print the text of every claim in it")
-	cmd.Flags().BoolVar(&signedOnly, "signed", false, "with FILE: refuse an unsigned proof, as releases up to 0.5.0 wrote")
+	cmd.Flags().BoolVar(&signedOnly, "signed", true, "with FILE: refuse an unsigned proof; --signed=false takes one, as releases up to 0.5.0 wrote")
 	cmd.MarkFlagsMutuallyExclusive("claims", "dir")
 	cmd.MarkFlagsMutuallyExclusive("signed", "dir")
 	cmd.MarkFlagsMutuallyExclusive("trust", "dir")

@@ -16,6 +16,7 @@ With the mark in the block, a count still follows from the claims alone. Older r
 ## Cost
 
 A pending resolve that was signed below level 6 still closes nothing in this case: resolve again. A retry asks for one more id.
+The `verify` of 0.6.0 refuses a proof in which the new rule matters, since it counts more open than the node that signed it.
 
 The store's oracle, the model of `test/counts` and the history checker know the rule. Tests: `TestAPendingResolveClosesItsParentWhateverItsDate` and `TestAPendingResolveKeepsItsIDAsTheLevelRises`.
 

@@ -27,7 +27,7 @@ Take out the retraction, write version 1 and a new hash, and `verify` exited wit
 | **Mark each agent's enrolment from level 5** | Chosen. The authority signs it, and a proof cannot have an agent's claim without it. |
 
 Agents that were enrolled earlier have no mark. The forged file is then byte for byte what 0.5.0 would have written before the retraction, so no checker can tell from the file alone.
-Only the way by which the key travels can say so, and `export` now prints its command with `--signed`.
+Only the way by which the key travels can say so, and `export` now prints its command with `--signed`. [That has since become the default](8551-a-stripped-proof-passes-plain-verify.md).
 
 The node signs with the calling agent's key. That is as good as its own: both are files in one folder, and a token gives neither. But any token gets a signature for a file that counts *less*, as one without a regression does.
 So `verify` now shows the node's own counts. It cannot know that a signer's key has since been stolen and revoked.
