@@ -61,9 +61,9 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if earlier := slices.IndexFunc(held[:len(forms)], func(status store.Status) bool { return status != 0 }); earlier >= 0 {
 		return forms[earlier], nil
 	} else if held[3] != store.Accepted && s.Registry.View().Level() < ParentLevel {
-		return forms[1], s.checkHorizon(&c)
+		return forms[1], s.checkClock(p.ID)
 	} else if held[3] != store.Accepted {
-		return forms[2], s.checkHorizon(&c)
+		return forms[2], s.checkClock(p.ID)
 	}
 	parent, _, err := s.parentOf(c.Parents[0])
 	if err != nil {
@@ -76,7 +76,10 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if err := s.fillResolve(&c, parent.Finding, r.Dated); err != nil {
 		return c, err
 	}
-	return c, s.dateWithinHorizon(&c, r)
+	if r.Dated && s.checkClock(p.ID) != nil {
+		return c, s.passHorizon(&c, r)
+	}
+	return c, nil
 }
 
 // givesItsFix reports whether a draft's time is signed as a FixedAt, which may be from before the horizon.
@@ -84,16 +87,16 @@ func (s *sealer) givesItsFix(r *Draft) bool {
 	return r.Kind == claim.Resolve && r.Dated && s.Registry.View().Level() >= Version8Level
 }
 
-// dateWithinHorizon dates a new resolve now, if its fix is too old to be its date.
-func (s *sealer) dateWithinHorizon(c *claim.Claim, r *Draft) error {
-	if !r.Dated || s.checkHorizon(c) == nil {
-		return nil
-	}
-	if c.At = uint64(r.Now.UnixMicro()); c.At < s.floor {
+// checkClock is checkHorizon for such a resolve. Expiry goes by ids, whose clocks can be later than their dates.
+func (s *sealer) checkClock(id claim.ID) error { return s.checkHorizon(&claim.Claim{At: id.Clock()}) }
+
+// passHorizon gives a new resolve the present as its After, since its id would be from before the horizon.
+func (s *sealer) passHorizon(c *claim.Claim, r *Draft) error {
+	if c.After = uint64(r.Now.UnixMicro()); c.After < s.floor {
 		return ErrSlowClock
 	}
-	s.noteDate(c.At)
-	return s.checkHorizon(c)
+	s.noteDate(c.After)
+	return s.checkClock(c.ID())
 }
 
 // repeatResolve makes c a held resolve that differs from it only in what the node fills in, if there is one.
@@ -101,7 +104,7 @@ func (s *sealer) repeatResolve(c *claim.Claim, finding claim.FindingID) (bool, e
 	held, err := s.Queries.ResolvesDated(s.agent.Name(), finding, c.At)
 	for i := range held {
 		attempt := *c
-		attempt.At, attempt.FixedAt, attempt.Seen, attempt.Named = held[i].At, held[i].FixedAt, held[i].Seen, held[i].Named
+		attempt.After, attempt.FixedAt, attempt.Seen, attempt.Named = held[i].After, held[i].FixedAt, held[i].Seen, held[i].Named
 		if attempt.ID() == held[i].ID() {
 			*c = attempt
 			return true, err

@@ -19,8 +19,11 @@ func TestAFixFromBeforeTheHorizonResolvesItsBug(t *testing.T) {
 			if byFinding {
 				resolve.Parents, resolve.Finding = nil, new(sighting.Finding())
 			}
-			n.LabHorizon = horizonAt(fixed.Add(time.Hour))
+			n.LabHorizon = horizonAt(time.Now())
 			first := n.say(n.bob, resolve)
+			if held := must(n.Queries.Claim(first)); held.At != resolve.At || first.Clock() < n.LabHorizon() {
+				n.t.Errorf("it is dated %d, and its id is %v", held.At, first)
+			}
 			n.want("after the resolve", 1, 0)
 			n.say(n.ann, in(0, builtAt(fixed)))
 			n.want("after a crash in the fix", 1, 1)
@@ -33,11 +36,11 @@ func TestAFixFromBeforeTheHorizonResolvesItsBug(t *testing.T) {
 	}
 }
 
-// No retry could find it in the pool, since its date would not follow from the request.
+// No retry could find it in the pool, since its id would not follow from the request.
 func TestAResolveFromBeforeTheHorizonCannotBePending(t *testing.T) {
 	withDatingNode(t, func(n *datingNode) {
 		n.LabHorizon = horizonAt(time.Now().Add(-time.Hour))
-		absent := claim.MakeID(uint64(time.Now().UnixMicro()), [32]byte{1})
+		absent := claim.MakeID(1, [32]byte{1})
 		o := send(n.t, n.Publisher, n.bob, dated(time.Now().Add(-2*time.Hour), resolveOf(absent)))[0]
 		if _, expired := errors.AsType[*ExpiredError](o.Err); !expired {
 			n.t.Errorf("it gave %v, %v", o.ID, o.Err)

@@ -191,13 +191,16 @@ func (q *Queries) ResolveParent(origin string, id claim.FindingID, at uint64, bo
 			return parent, err
 		}
 		err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
-			resolves, err := v.resolvesDated(d.Claims[:n], origin, at)
-			if err != nil {
-				return err
-			}
-			if i := slices.IndexFunc(resolves, func(c claim.Claim) bool { return c.Body == body }); i >= 0 {
-				parent = resolves[i].Parents[0]
-				return nil
+			for _, c := range d.Claims[:n] {
+				if c.Role != counting.Resolution || c.At != at || v.SignerTable.Name(c.Enrolment) != origin {
+					continue
+				}
+				if h, err := v.Load(c.Seq); err != nil {
+					return err
+				} else if h.Body == body {
+					parent = h.Parents[0]
+					return nil
+				}
 			}
 			parent, err = v.IDOf(d.Claims[0].Seq)
 			return err

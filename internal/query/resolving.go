@@ -117,7 +117,7 @@ func (held *Sightings) thin() {
 	held.Dates = slices.AppendSeq(kept, maps.Values(earliest))
 }
 
-// ResolvesDated returns an origin's resolves in a finding whose requests gave one time, withdrawn ones too.
+// ResolvesDated returns an origin's resolves with one date in a finding, withdrawn ones too.
 func (q *Queries) ResolvesDated(origin string, id claim.FindingID, at uint64) ([]claim.Claim, error) {
 	return Answer(context.Background(), q, func(v *View) (resolves []claim.Claim, err error) {
 		finding, known, err := v.Index.Find(&id)
@@ -129,25 +129,15 @@ func (q *Queries) ResolvesDated(origin string, id claim.FindingID, at uint64) ([
 			return nil, err
 		}
 		err = v.WithStepCache(&s, func(d *StepCache, n int) (err error) {
-			resolves, err = v.resolvesDated(d.Claims[:n], origin, at)
+			for i := range n {
+				if c := &d.Claims[i]; c.Role == counting.Resolution && c.At == at && v.SignerTable.Name(c.Enrolment) == origin {
+					resolves = append(resolves, *v.signed(&err)(c))
+				}
+			}
 			return err
 		})
 		return resolves, err
 	})
-}
-
-// resolvesDated is ResolvesDated among some claims. A time from before the horizon was signed only as the FixedAt of a later resolve.
-func (v *View) resolvesDated(claims []counting.Claim, origin string, at uint64) (resolves []claim.Claim, err error) {
-	for i := range claims {
-		c := &claims[i]
-		if c.Role != counting.Resolution || c.At < at || v.SignerTable.Name(c.Enrolment) != origin {
-			continue
-		}
-		if signed := v.signed(&err)(c); signed.At == at || signed.FixedAt == at {
-			resolves = append(resolves, *signed)
-		}
-	}
-	return resolves, err
 }
 
 // signed reads a claim's block. It leaves any error in *err.

@@ -3,10 +3,13 @@
 A model testing real processes followed the manual under a policy: `resolve --at` with the time of the fix's commit got 410, and with no `--at` it got 422, since the finding had a `built_at`.
 Only a false, later time was taken, and that hid a crash in the fix itself.
 
-The request's time served as both the claim's date and its `fixed_at`, and no claim may be dated before the horizon. Such a resolve is now dated when it is made, and keeps the given time as its `fixed_at`.
-A retry finds it by that, even if the horizon has gone back. Every release reads it alike, so it needs no new level.
+No claim could be dated before the horizon. But expiry goes by ids, and a claim's `after` can raise its id. A resolve with an `at` is now held to the horizon by its id alone, and gets the present as its `after` if it needs that.
+A retry finds it by its date, as before. Every release reads it alike, so it needs no new level.
 
-It still gets 410 if its node lacks the parent, since a retry could not find it in the pool. A request reads its origin's later resolves in that finding.
+The first fix dated such a resolve now, and kept the given time as its `fixed_at`. `TestExpiryThroughSplits` failed, since the checker knows a request by its date. Users would have been as surprised, and each retry read all its origin's later resolves.
+
+It still gets 410 if its node lacks a parent from before the horizon, since a retry could not find it in the pool. One that a total has dropped is made again by a retry, and closes nothing from after its fix.
+The history checker allows the later id only where a horizon can have passed the usual one.
 
 Tests: `TestAFixFromBeforeTheHorizonResolvesItsBug` and `TestAResolveFromBeforeTheHorizonCannotBePending`.
 
