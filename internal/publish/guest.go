@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/pause"
 	"tallowreach.example/echomem/internal/store"
 )
@@ -21,6 +22,7 @@ import (
 // Reasons to refuse a guest's draft.
 var (
 	ErrUnsigned   = errors.New("the agent's node has not signed the claim")
+	ErrPassed     = errors.New("a peer may have taken an earlier attempt while this node caught up, and its agent has since retracted or observed in that finding; send it again once every node is in touch, or with no default_at if it still holds")
 	ErrParentAway = errors.New("this node is catching up, and the peer that publishes for it lacks a parent; send it again")
 )
 
@@ -38,6 +40,10 @@ type Guest struct {
 	Sign Sign
 	// Age is how long ago it started. What it published before then may have yet to reach this node.
 	Age time.Duration
+	// Corrections are its own, which stand in place of this node's.
+	Corrections []Correction
+	// LacksShown is set if its agents may have read claims through another peer, which this node has yet to get.
+	LacksShown bool
 }
 
 // A guest's claim waits parentsWithin for parents that are on their way.
@@ -46,6 +52,53 @@ const parentsWithin, parentsPoll = 2 * time.Second, 20 * time.Millisecond
 // predatesGuest reports whether a request may be a retry of one that the guest took in an earlier run.
 func (s *sealer) predatesGuest(r *Draft) bool {
 	return r.Timing != nil && int64(r.At) < r.Now.Add(-s.guest.Age).UnixMicro()
+}
+
+// A Correction is a manifest.Correction as a guest tells it, in microseconds.
+type Correction struct {
+	By   int64  `json:"by"`
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
+}
+
+// CorrectionsFor returns those of a guest's corrections that cover any of some drafts.
+func CorrectionsFor(drafts []Draft, made []manifest.Correction) (covering []Correction) {
+	for _, c := range made {
+		if slices.ContainsFunc(drafts, func(r Draft) bool { return r.Timing != nil && covers(c, r.Timing.Given) }) {
+			covering = append(covering, Correction{c.By.Microseconds(), c.From, c.To})
+		}
+	}
+	return covering
+}
+
+// correctedTimes returns the times that a guest may have given earlier attempts of a draft.
+func (r *Draft) correctedTimes(made []Correction) (times []uint64) {
+	for _, c := range made {
+		if r.Timing != nil && covers(manifest.Correction{From: c.From, To: c.To}, r.Timing.Given) {
+			times = append(times, r.Timing.Given-uint64(c.By))
+		}
+	}
+	return times
+}
+
+func (s *sealer) otherTimes(r *Draft) ([]uint64, error) {
+	if s.guest != nil {
+		return r.correctedTimes(s.guest.Corrections), nil
+	}
+	return s.corrections.otherTimes(r)
+}
+
+// mayHavePassed reports whether an earlier attempt of a request may be on a stand-in, and not here.
+func (s *sealer) mayHavePassed(r *Draft) bool {
+	return r.Timing != nil && r.Timing.Given <= s.passedUntil
+}
+
+// lacksShown reports whether the request's agent may have been shown claims that the store lacks.
+func (s *sealer) lacksShown() bool {
+	if s.guest != nil {
+		return s.guest.LacksShown
+	}
+	return s.LacksShown != nil && s.LacksShown()
 }
 
 // completeForGuest follows the sealing of a guest's request.
@@ -66,7 +119,7 @@ func (s *sealer) refuseMissing(wait bool) error {
 		if err != nil {
 			return err
 		}
-		missing := slices.DeleteFunc(c.Parents, func(id claim.ID) bool { return sound[id] })
+		missing := slices.DeleteFunc(slices.Clone(c.Parents), func(id claim.ID) bool { return sound[id] })
 		for {
 			if missing, err = s.unaccepted(missing); err != nil {
 				return err
@@ -77,8 +130,10 @@ func (s *sealer) refuseMissing(wait bool) error {
 		}
 		switch {
 		case len(missing) == 0:
-			sound[o.ID] = true
-			continue
+			if o.Err = s.checkParents(&c); o.Err == nil {
+				sound[o.ID] = true
+				continue
+			}
 		case missing[0].Clock() < s.Reach():
 			o.Err = s.classify(o, &store.Result{Err: store.ErrParentExpired, Missing: missing})
 		case wait:
@@ -89,6 +144,15 @@ func (s *sealer) refuseMissing(wait bool) error {
 		o.block = claim.Block{}
 	}
 	return nil
+}
+
+// checkParents judges a sealed claim again, since a parent that was missing then has had no check.
+func (s *sealer) checkParents(c *claim.Claim) error {
+	if c.Kind != claim.Retract {
+		return s.checkCitations(c)
+	}
+	_, _, err := s.retractedFinding(c.Parents[0])
+	return err
 }
 
 func (s *sealer) unaccepted(ids []claim.ID) (missing []claim.ID, err error) {
@@ -131,7 +195,7 @@ func (s *sealer) getSignatures() error {
 func (r *Draft) CheckSecrets(keyring *identity.Keyring) error { return checkSecrets(keyring, &r.Claim) }
 
 // SignerOf returns a guest's Sign for an agent's drafts.
-func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey) Sign {
+func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey, corrections []Correction) Sign {
 	return func(claims []Unsigned) ([]sig.Signature, error) {
 		signatures, signings := make([]sig.Signature, len(claims)), make([]sig.Signing, len(claims))
 		for i, u := range claims {
@@ -140,7 +204,7 @@ func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey) Sign {
 			}
 			r := drafts[u.Item]
 			r.Lab, r.Enrolment = lab, agent.Enrolment()
-			id, err := r.match(u.Payload)
+			id, err := r.match(u.Payload, corrections)
 			if err != nil {
 				return nil, fmt.Errorf("it asks for a signature on a claim that differs from the request: %w", err)
 			}
@@ -155,7 +219,7 @@ func SignerOf(drafts []Draft, lab claim.LabID, agent *identity.AgentKey) Sign {
 const earliestNow = 10 * time.Second
 
 // match makes a draft into the claim that a peer has sealed, by the few changes that a node may make, and returns its id.
-func (r *Draft) match(payload []byte) (claim.ID, error) {
+func (r *Draft) match(payload []byte, corrections []Correction) (claim.ID, error) {
 	got, id, err := claim.Decode(payload)
 	if err = cmp.Or(r.Err, err); err != nil {
 		return id, err
@@ -169,7 +233,8 @@ func (r *Draft) match(payload []byte) (claim.ID, error) {
 	} else if r.Timing == nil {
 		earliest -= uint64(earliestNow.Microseconds())
 	}
-	if got.At < earliest || got.At > latest || r.tooFarAhead(max(got.After, got.AfterResolve)) {
+	datedRight := earliest <= got.At && got.At <= latest || slices.Contains(r.correctedTimes(corrections), got.At)
+	if !datedRight || r.tooFarAhead(max(got.After, got.AfterResolve)) {
 		return id, errors.New("its times")
 	}
 	r.At, r.After, r.AfterResolve = got.At, got.After, got.AfterResolve
