@@ -108,6 +108,9 @@ func (t *Table) follow() {
 // Steady returns the monotonic clock that readings are kept against.
 func (t *Table) Steady() time.Duration { return t.links.Now() - t.config.Leapt() }
 
+// Wall returns this node's own wall clock, whether or not that is right.
+func (t *Table) Wall() time.Time { return t.config.Wall() }
+
 // ownZero is this node's own reading.
 func (t *Table) ownZero() int64 { return t.config.Wall().UnixMicro() - t.Steady().Microseconds() }
 
