@@ -41,6 +41,8 @@ type node struct {
 	// Both clocks have run fast by the fraction slew since slewedAt.
 	slew     float64
 	slewedAt time.Duration
+	// deceivedUntil is when the watermarks from before its clocks froze have lapsed.
+	deceivedUntil time.Duration
 	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
 	slowness, perBlock, busyUntil time.Duration
 	// bulkRest is how long it is told to rest after each piece of a backlog.
@@ -243,7 +245,9 @@ func (n *node) input(give func(now time.Duration)) {
 		again = n.carryOut(n.machine.Advance(n.clock()))
 	}
 	s := n.status()
-	n.w.checkCoverage(n, s)
+	if n.w.now >= n.deceivedUntil {
+		n.w.checkCoverage(n, s)
+	}
 	if s.Ready && !n.wasReady {
 		n.w.checkReady(n)
 	} else if n.wasReady && !s.Ready {
