@@ -19,8 +19,7 @@ const ownWork = 18 * time.Second
 // The sides' ids interleave, and a twentieth as many wait in pools, in chains that cross from side to side.
 func afterTenMinutes(t *testing.T, nodes, missing int) *world {
 	w := running(t, setup{nodes: nodes})
-	side := func(rank int) int { return 2 * (rank % w.hosts) / w.hosts }
-	w.split(func(from, to int) bool { return side(from) != side(to) })
+	w.split(func(from, to int) bool { return w.sideOf(from) != w.sideOf(to) })
 	w.run(6 * time.Second)
 	for i := range 2 * missing {
 		n := w.all[i%2*(w.hosts-1)]
@@ -29,7 +28,7 @@ func afterTenMinutes(t *testing.T, nodes, missing int) *world {
 		n.skew = 0
 	}
 	for _, n := range w.all {
-		for c := side(n.rank); c < 2*missing; c += 2 {
+		for c := w.sideOf(n.rank); c < 2*missing; c += 2 {
 			n.store.append(int32(c))
 		}
 	}
@@ -57,6 +56,9 @@ func afterTenMinutes(t *testing.T, nodes, missing int) *world {
 	w.rate = 2 * missing / 600
 	return w
 }
+
+// sideOf returns the side, 0 or 1, that afterTenMinutes puts a rank on.
+func (w *world) sideOf(rank int) int { return 2 * (rank % w.hosts) / w.hosts }
 
 // healTimes says when each node began to gain claims, had nine tenths of them, and had all.
 type healTimes struct{ began, most, all []time.Duration }

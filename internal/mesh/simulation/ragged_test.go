@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"tallowreach.example/echomem/test/lengthy"
+)
+
+// One node in six rejoins the other side late, and so first gets a part of the backlog from its own.
+func TestANodeThatHasHadAPartOfABacklogGoesOnAtOnce(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const missing, late = 300_000, 2500 * time.Millisecond
+	w := afterTenMinutes(t, 12, missing)
+	w.rate = 0
+	w.split(func(from, to int) bool { return w.sideOf(from) != w.sideOf(to) && (from%6 == 5 || to%6 == 5) })
+	w.run(late)
+	w.heal()
+	held, gainedAt, longest := make([]int, w.nodes), make([]time.Duration, w.nodes), time.Duration(0)
+	w.within(time.Minute, "a third of the backlog everywhere", func() error {
+		done := true
+		for rank, n := range w.all {
+			if len(n.store.log) > held[rank]+missing/100 {
+				held[rank], gainedAt[rank] = len(n.store.log), w.now
+			}
+			if held[rank] < missing*4/3 {
+				longest, done = max(longest, w.now-gainedAt[rank]), false
+			}
+		}
+		return unless(done)
+	})
+	atMost(t, "the longest time in which a node gained nothing", longest, time.Second)
+}
