@@ -45,8 +45,8 @@ type node struct {
 	deceivedUntil time.Duration
 	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
 	slowness, perBlock, busyUntil time.Duration
-	// bulkRest is how long it is told to rest after each piece of a backlog.
-	bulkRest time.Duration
+	// bulkRest is how long it is told to rest after each piece of a backlog, and outOfService what it said of the last.
+	bulkRest, outOfService time.Duration
 	// perID is what each id takes that a comparison reads.
 	perID time.Duration
 	// starved has it read no frame while that is busy, so its queue is in its sockets.
@@ -150,7 +150,8 @@ func (n *node) startAssuming(ready bool) {
 }
 
 // beginBulk stands for pause.Begin.
-func (n *node) beginBulk(time.Duration) (end func() time.Duration) {
+func (n *node) beginBulk(outOfService time.Duration) (end func() time.Duration) {
+	n.outOfService = outOfService
 	return func() time.Duration { return n.bulkRest }
 }
 

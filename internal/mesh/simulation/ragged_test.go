@@ -32,3 +32,19 @@ func TestANodeThatHasHadAPartOfABacklogGoesOnAtOnce(t *testing.T) {
 	})
 	atMost(t, "the longest time in which a node gained nothing", longest, time.Second)
 }
+
+// The gate gives a node that has been out of service for 9 s its whole share of the cores, and one that is in service a quarter.
+func TestAHealGivesWayOnlyToALabThatPublishes(t *testing.T) {
+	t.Parallel()
+	for rate, givesWay := range map[int]bool{0: false, 20: false, 200: true} {
+		w := afterTenMinutes(t, 8, 10_000)
+		w.rate = rate
+		w.heal()
+		w.run(8 * time.Second)
+		for _, n := range w.all {
+			if gaveWay := n.outOfService < 9*time.Second; gaveWay != givesWay {
+				t.Errorf("at %d claims a second, rank %d tells the gate %v", rate, n.rank, n.outOfService)
+			}
+		}
+	}
+}
