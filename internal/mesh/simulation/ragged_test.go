@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,9 @@ func TestAHealGivesWayOnlyToALabThatPublishes(t *testing.T) {
 		w := afterTenMinutes(t, 8, 10_000)
 		w.rate = rate
 		w.heal()
-		w.run(8 * time.Second)
+		w.within(time.Minute, "a part of the backlog everywhere", func() error {
+			return unless(!slices.ContainsFunc(w.all, func(n *node) bool { return n.store.ingested < 5000 }))
+		})
 		for _, n := range w.all {
 			if gaveWay := n.outOfService < 9*time.Second; gaveWay != givesWay {
 				t.Errorf("at %d claims a second, rank %d tells the gate %v", rate, n.rank, n.outOfService)
