@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -41,14 +40,19 @@ func TestAHealGivesWayOnlyToALabThatPublishes(t *testing.T) {
 		w := afterTenMinutes(t, 8, 10_000)
 		w.rate = rate
 		w.heal()
-		w.within(time.Minute, "a part of the backlog everywhere", func() error {
-			return unless(!slices.ContainsFunc(w.all, func(n *node) bool { return n.store.ingested < 5000 }))
-		})
-		for _, n := range w.all {
-			if gaveWay := n.outOfService < 9*time.Second; gaveWay != givesWay {
-				t.Errorf("at %d claims a second, rank %d tells the gate %v", rate, n.rank, n.outOfService)
+		halfway := map[*node]bool{}
+		w.within(time.Minute, "half of the backlog everywhere", func() error {
+			for _, n := range w.all {
+				if halfway[n] || n.store.ingested < 5000 {
+					continue
+				}
+				halfway[n] = true
+				if gaveWay := n.outOfService < 9*time.Second; gaveWay != givesWay {
+					t.Errorf("at %d claims a second, rank %d tells the gate %v", rate, n.rank, n.outOfService)
+				}
 			}
-		}
+			return unless(len(halfway) == w.nodes)
+		})
 	}
 }
 
