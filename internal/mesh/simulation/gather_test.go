@@ -76,3 +76,24 @@ func TestARootWhosePoolIsHalfFullBorrowsNothing(t *testing.T) {
 	w.run(10 * time.Second)
 	w.must(unless(!w.all[0].store.waits(c)))
 }
+
+// A restart has the large pools lent, which puts the next round a minute off. The heal then leaves only the chain in them.
+func TestAChainIsLentOnceTheRestOfALargePoolHasGone(t *testing.T) {
+	t.Parallel()
+	w := inZones(t, setup{nodes: 5}, 3, true)
+	far, near := w.all[4], w.all[1:4]
+	w.split(w.isolate([]*node{far}))
+	first := far.publish()
+	w.run(8 * time.Second)
+	for _, n := range near {
+		for range 60_000 {
+			n.ingest(w.newClaim(n, []int32{first}))
+		}
+	}
+	w.all[0].kill()
+	w.all[0].start()
+	w.run(10 * time.Second)
+	w.relay(first, 2000, near)
+	w.heal()
+	w.converge(30 * time.Second)
+}

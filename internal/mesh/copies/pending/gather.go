@@ -23,8 +23,8 @@ type Gathering struct {
 	host Host
 	// waiting and members are the sizes of the pool and of the trees, at the last Advance.
 	waiting, members int
-	// The last round began at beganAt. The next is due at dueAt, unless that is 0.
-	beganAt, dueAt time.Duration
+	// The last round began at beganAt. Another has been wanted since wantedAt, unless that is 0.
+	beganAt, wantedAt time.Duration
 	// lent is that of the last round which ended, so that claims whose parent never comes cost the root nothing more.
 	lent loan
 	// round is nil unless one is under way.
@@ -52,20 +52,25 @@ type round struct {
 func (g *Gathering) Advance() {
 	waiting, members := g.store.Waiting(), g.host.Members().Len()
 	if waiting == 0 {
-		g.dueAt = 0
-	} else if g.dueAt == 0 && (waiting < g.waiting || members > g.members) {
-		g.dueAt = max(g.links.Now()+gatherAfter, g.beganAt+auditPerClaim*time.Duration(waiting))
+		g.wantedAt = 0
+	} else if mayBeReleased := waiting < g.waiting || members > g.members; mayBeReleased && g.wantedAt == 0 {
+		g.wantedAt = g.links.Now()
 	}
 	g.waiting, g.members = waiting, members
 	if g.round != nil {
 		g.goOn(g.round)
-	} else if g.dueAt != 0 && g.links.Due(g.dueAt) && g.links.Conditions.Settled() {
+	} else if g.wantedAt != 0 && g.links.Due(g.dueAt()) && g.links.Conditions.Settled() {
 		g.begin()
 	}
 }
 
+// dueAt spaces rounds by what the next will cost, which is the pool's size now and not what it was.
+func (g *Gathering) dueAt() time.Duration {
+	return max(g.wantedAt+gatherAfter, g.beganAt+auditPerClaim*time.Duration(g.waiting))
+}
+
 func (g *Gathering) begin() {
-	g.beganAt, g.dueAt = g.links.Now(), 0
+	g.beganAt, g.wantedAt = g.links.Now(), 0
 	root := g.host.Root()
 	if root == nil {
 		return
