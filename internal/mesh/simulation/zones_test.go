@@ -292,3 +292,20 @@ func TestABusyNodeWaitsOneTripToAnotherZone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveOntoTheHoldersHostGetsNewSecondCopies(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 3, hosts: 3})
+	home, holder, absent := w.all[0], w.all[1], w.all[2]
+	absent.kill()
+	home.publish()
+	w.run(5 * time.Second)
+	w.must(unless(home.status().OneCopy == 0))
+	w.must(w.registry.Announce(home.key, home.peer.Address, holder.peer.Host))
+	w.run(5 * time.Second)
+	if home.status().OneCopy == 0 || holder.status().OneCopy == 0 {
+		t.Fatal("the gauge is 0, and both copies are on one host")
+	}
+	absent.start()
+	w.within(time.Minute, "made up for", func() error { return unless(home.status().OneCopy+holder.status().OneCopy == 0) })
+}

@@ -72,14 +72,19 @@ func (p *Placement) SameHost(o, n *identity.Node) bool {
 // Apart reports whether a copy on n is a second to one on o.
 func (p *Placement) Apart(o, n *identity.Node) bool { return !p.SameHost(o, n) && !p.SameZone(o, n) }
 
-// Narrows reports whether some node, whose copy was a second to this one's on an earlier roster, is now in the same zone.
+// Narrows reports whether some node, whose copy was a second to this one's on an earlier roster, is now in the same zone or on the same host.
 func (p *Placement) Narrows(earlier *roster.Roster) bool {
 	before := placementOf(earlier)
 	for rank, now := range p.roster.OrderOf(before.roster.Keys) {
 		if now < 0 || int(now) == p.roster.Rank {
 			continue
 		}
-		if p.SameZone(&p.roster.Self, &p.roster.Nodes[now]) && !before.SameZone(&before.roster.Self, &before.roster.Nodes[rank]) {
+		other, was := &p.roster.Nodes[now], &before.roster.Nodes[rank]
+		if p.SameZone(&p.roster.Self, other) && !before.SameZone(&before.roster.Self, was) {
+			return true
+		}
+		wasElsewhere := before.Counts(was) && was.Host != before.roster.Self.Host
+		if wasElsewhere && p.SameHost(&p.roster.Self, other) {
 			return true
 		}
 	}
