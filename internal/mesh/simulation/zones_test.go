@@ -309,3 +309,15 @@ func TestAMoveOntoTheHoldersHostGetsNewSecondCopies(t *testing.T) {
 	absent.start()
 	w.within(time.Minute, "made up for", func() error { return unless(home.status().OneCopy+holder.status().OneCopy == 0) })
 }
+
+func TestPublishesLeaveRoomForAnAuditOnADistantLink(t *testing.T) {
+	t.Parallel()
+	w := placedIn(t, setup{}, true, 0, 0, 2, 2)
+	home := w.all[3]
+	w.every(5*time.Millisecond, func() { home.publish() })
+	w.run(time.Second)
+	c := w.orphans(home, 1)[0]
+	holder := w.onlyHolder(c, home)
+	holder.wipe()
+	w.copiedAgain(20*time.Second, home, c)
+}
