@@ -1,6 +1,7 @@
-# A peer whose clocks had frozen admitted a wiped node
+# 10850 and 12004. A peer whose clocks had frozen passed on its old watermarks as new
 
 A model found this on real processes, in 0.5.0 and 0.6.0. A machine stood still with all its clocks. Meanwhile another node gave a 201 and was wiped, and in a split it then reached only the first. It became ready, and gave 404 for its own 201.
+With no wipe, nodes that had never frozen claimed the whole lab in a split (12004).
 
 ## Cause
 
