@@ -27,6 +27,8 @@ type owed struct {
 	lostAt       time.Duration
 	// leftAt is when a permanent node last left the roster, or may have.
 	leftAt time.Duration
+	// newDiskAt is when this node last heard that another had begun to owe.
+	newDiskAt time.Duration
 }
 
 // connect fills in Connected, given the rest of the verdict.
@@ -68,8 +70,9 @@ func (t *Table) leftOut(now time.Duration, self bool) (owing, together int, mach
 // Owes reports whether this node's log may lack claims that it has acknowledged, and that some other node holds.
 func (t *Table) Owes() bool { return t.owes }
 
-// owedSince is the moment as of which this node must hold the others' logs. One that has left may have handed its copy to any.
-func (t *Table) owedSince() time.Duration { return max(t.lostAt, t.leftAt) }
+// owedSince is the moment as of which this node must hold the others' logs. One that has left, or has a new disk,
+// may have drained its copy to any.
+func (t *Table) owedSince() time.Duration { return max(t.lostAt, t.leftAt, t.newDiskAt) }
 
 // paidUp reports whether the node owes or may owe, and has since been in sync with all the others. That shows nothing
 // until it is admitted, and so knows the roster.

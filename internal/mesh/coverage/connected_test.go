@@ -39,7 +39,7 @@ func (n *refilled) syncWith(names ...string) *coverage.Verdict {
 		peer, _ := n.roster.View.Node(name)
 		ages[n.roster.RankOf(peer)] = coverage.Age(n.now, n.now)
 	}
-	n.Merge(n.now, ages, nil, nil, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
+	n.Merge(n.now, n.now, ages, nil, nil, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
 	n.Settle()
 	return n.Judge(n.now)
 }

@@ -44,7 +44,7 @@ func meeting(t *testing.T, disks []string, oneMachine bool) *coverage.Table {
 			blank.Add(rank)
 		}
 	}
-	table.Merge(time.Hour, ages, unproven, nil, blank, r.OrderOf(r.Keys), false, nil)
+	table.Merge(time.Hour, time.Hour, ages, unproven, nil, blank, r.OrderOf(r.Keys), false, nil)
 	return table
 }
 
