@@ -7,14 +7,19 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/api/limit"
 	"tallowreach.example/echomem/internal/guest"
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh"
 	"tallowreach.example/echomem/internal/publish"
 )
@@ -30,6 +35,11 @@ var passed = []string{
 	"POST " + PublishPath, batchRoute,
 }
 
+// awaited has the other reads of claims. The node's own store answers them, once it has what was passed.
+var awaited = []string{
+	"GET /v1/feed", "GET /v1/watch", "GET /v1/findings/{id}/standing", "GET /v1/findings/{id}/attestation", "GET /v1/ids", "GET /v1/blocks",
+}
+
 // passDeadline ends a passed call before its client takes this node for frozen.
 const passDeadline = 30 * time.Second
 
@@ -39,12 +49,15 @@ type Passer struct {
 	keyring *identity.Keyring
 	routes  *http.ServeMux // for its patterns alone
 	limits  limits
+	// allowances are those of the node's own Server too.
+	allowances *limit.Allowances
+	record     atomic.Pointer[func() *manifest.Record]
 }
 
 // NewPasser returns the Passer of a node that takes so many connections.
-func NewPasser(g *guest.Guest, keyring *identity.Keyring, connections int) *Passer {
-	p := &Passer{guest: g, keyring: keyring, routes: http.NewServeMux(), limits: newLimits(connections, runtime.GOMAXPROCS(0))}
-	for _, pattern := range passed {
+func NewPasser(g *guest.Guest, keyring *identity.Keyring, allowances *limit.Allowances, connections int) *Passer {
+	p := &Passer{guest: g, keyring: keyring, allowances: allowances, routes: http.NewServeMux(), limits: newLimits(connections, runtime.GOMAXPROCS(0))}
+	for _, pattern := range slices.Concat(passed, awaited) {
 		p.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			match := w.(*routeMatch)
 			match.pattern, match.id = pattern, r.PathValue("id")
@@ -53,10 +66,18 @@ func NewPasser(g *guest.Guest, keyring *identity.Keyring, connections int) *Pass
 	return p
 }
 
-// A routeMatch is given to the routes in place of a writer. It stays empty for a call that is not passed.
+// Follow says where to read the node's manifest, before any call is passed and as each store opens.
+func (p *Passer) Follow(record func() *manifest.Record) { p.record.Store(&record) }
+
+// A routeMatch is given to the routes in place of a writer. It stays empty for a call that is neither passed nor awaited.
 type routeMatch struct {
-	recorder
+	http.ResponseWriter
 	pattern, id string
+}
+
+func (m *routeMatch) passes(r *http.Request) bool {
+	local := r.Header.Get(operatorHeader) != "" || r.Header.Get(client.LocalHeader) == "true"
+	return !local && r.Method != http.MethodHead && slices.Contains(passed, m.pattern)
 }
 
 // Serve answers a call, or returns the request that own is to answer in its place. own is nil while the store is shut.
@@ -71,13 +92,13 @@ func (p *Passer) Serve(w http.ResponseWriter, r *http.Request, own *Server) (lef
 	if peers.Ready {
 		p.guest.End()
 	}
-	// All nodes are held together for a restore, and a retired node serves no agent's claims.
-	mayPass := !peers.Held && !p.guest.Registry.Heard().Left(p.guest.Node)
+	// A retired node serves no agent's claims. While a restore holds the lab, every peer declines.
+	mayPass := !p.guest.Registry.Heard().Left(p.guest.Node)
 	if r.URL.Path == "/readyz" && r.URL.Query().Get("via") == "true" && mayPass && p.serveReadiness(newCall(w, r), peers) {
 		return nil
 	}
-	match := &routeMatch{recorder: recorder{header: http.Header{}}}
-	if p.routes.ServeHTTP(match, r.WithContext(r.Context())); match.pattern == "" || r.Method == http.MethodHead {
+	match := &routeMatch{ResponseWriter: &recorder{header: http.Header{}, send: func(guest.Answer) error { return nil }}}
+	if p.routes.ServeHTTP(match, r.WithContext(r.Context())); match.pattern == "" {
 		return r
 	}
 	agent, err := authenticate(p.keyring, r)
@@ -89,7 +110,7 @@ func (p *Passer) Serve(w http.ResponseWriter, r *http.Request, own *Server) (lef
 	c.agent, c.keyring = agent, p.keyring
 	defer httpserver.Keep(r.Context())()
 	defer c.out.empty()
-	if mayPass && r.Header.Get(operatorHeader) == "" && r.Header.Get(client.LocalHeader) != "true" {
+	if mayPass && match.passes(r) {
 		answered, err = p.pass(c, match, own)
 	}
 	if !answered && own != nil {
@@ -169,7 +190,25 @@ func (p *Passer) prepare(c *call, own *Server) (err error) {
 
 // lacksShown reports whether this node's agents may have read claims through a peer that its own store has yet to get.
 func (s *server) lacksShown() bool {
-	return s.HasShown != nil && s.HasShown() && !s.Mesh.Status().Ready
+	catchingUp := s.Guest.HasShown() && !s.Mesh.Status().Ready
+	return catchingUp || s.lacksAny(s.Guest.Shown(), time.Now())
+}
+
+// lacksAny reports whether this node has yet to be in sync with a peer since that answered a call. No wait shows that of a dead one.
+func (s *server) lacksAny(shown []guest.Showing, now time.Time) bool {
+	return slices.ContainsFunc(shown, func(by guest.Showing) bool { return by.Node != s.Node && !s.Mesh.SyncedWith(by.Node, by.Moment(now)) })
+}
+
+// passedUntil returns the latest time at which this node may have passed a claim that it lacks, in microseconds.
+func (s *server) passedUntil() uint64 {
+	until := min(s.Store.Manifest().Record().PassedUntil, time.Now().Add(-s.publisher.Age()).UnixMicro())
+	if until = max(until, s.Guest.SignedAt()); until == 0 {
+		return 0
+	}
+	if peers := s.Mesh.Status(); peers.Ready && peers.Connected == peers.Roster && peers.SyncedAt.UnixMicro() > until {
+		return 0
+	}
+	return uint64(until)
 }
 
 func notPassed(err error) error {
@@ -177,6 +216,8 @@ func notPassed(err error) error {
 		return nil
 	} else if errors.Is(err, guest.ErrBusy) {
 		return refuse(client.ProblemOverloaded, "%v", guest.ErrBusy)
+	} else if overShare, ok := errors.AsType[*limit.Refusal](err); ok {
+		return overShare
 	}
 	r := refuse(client.ProblemCatchingUp, "this node is catching up, and %v; try again", err)
 	r.Reason = withoutReady(err.Error())
@@ -209,14 +250,14 @@ func (p *Passer) read(c *call, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	answer, err := p.guest.Read(ctx, callOf(c, question), id)
+	c.out.Share = p.limits.replies.ShareOf(c.caller())
+	answer, err := p.guest.Read(ctx, callOf(c, question), id, guest.Hooks{Pay: c.out.payFor})
 	if err != nil {
 		return notPassed(err)
 	}
 	if err := c.checkToken(); err != nil {
 		return err
 	}
-	c.out.Share = p.limits.replies.ShareOf(c.caller())
 	return c.relay(&answer)
 }
 
@@ -224,7 +265,10 @@ func (p *Passer) read(c *call, id string) error {
 func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	most := int64(maxClaimBytes)
 	if batch {
-		most = guest.MaxBody
+		most = guest.MaxBody + 1
+	}
+	if err := p.allowances.Spend(c.caller(), 0); err != nil {
+		return true, err
 	}
 	const copies = 3 // as it came, as drafts and as sealed
 	body, err := p.limits.openBody(c, most, copies)
@@ -232,9 +276,11 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 		return true, err
 	}
 	defer body.release()
-	request, err := c.readAndKeep(body)
+	request, err := c.readAndKeep(io.LimitReader(body, guest.MaxBody+1))
 	if err != nil {
 		return true, err
+	} else if len(request) > guest.MaxBody { // its length was not declared
+		return false, nil
 	}
 	drafts, err := p.draftsOf(request, batch)
 	if err == nil {
@@ -245,24 +291,52 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	}
 	ctx, cancel := context.WithTimeout(c, passDeadline)
 	defer cancel()
-	answer, err := p.guest.Publish(ctx, callOf(c, request), publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent))
-	if err == nil {
+	call := callOf(c, request)
+	call.Corrections = publish.CorrectionsFor(drafts, (*p.record.Load())().Corrections)
+	hooks := guest.Hooks{Sign: p.signerOf(c, drafts, call.Corrections)}
+	if batch {
+		hooks.Stream = c.relayResults
+	}
+	switch answer, err := p.guest.Publish(ctx, call, hooks); {
+	case c.started:
+		return true, err
+	case err == nil:
 		return true, c.relay(&answer)
-	} else if !open || errors.Is(err, guest.ErrSigned) || errors.Is(err, guest.ErrBusy) {
+	case !open || errors.Is(err, guest.ErrSigned) || guest.IsOwn(err):
 		return true, notPassed(err)
 	}
 	return false, nil
 }
 
-// readAndKeep reads a call's whole body, and leaves it to be read again if the call is not passed after all.
+// signerOf takes what it signs from the agent's allowance.
+func (p *Passer) signerOf(c *call, drafts []publish.Draft, corrections []publish.Correction) publish.Sign {
+	sign := publish.SignerOf(drafts, p.guest.Registry.Lab(), c.agent, corrections)
+	return func(claims []publish.Unsigned) ([]sig.Signature, error) {
+		signatures, err := sign(claims)
+		if err != nil {
+			return nil, err
+		}
+		size := 0
+		for i, u := range claims {
+			size += len(u.Payload) + len(signatures[i])
+		}
+		return signatures, guest.Own(p.allowances.Spend(c.caller(), size))
+	}
+}
+
+// readAndKeep reads a call's body, or the start of it, and leaves that to be read again if the call is not passed after all.
 func (c *call) readAndKeep(body io.Reader) ([]byte, error) {
 	text, err := io.ReadAll(body)
 	if err != nil {
 		c.failed = err
 		return nil, err
 	}
+	var again io.Reader = bytes.NewReader(text)
+	if !c.drained {
+		again = io.MultiReader(again, c.request.Body)
+	}
 	c.request = c.request.WithContext(c.Context)
-	c.request.Body = io.NopCloser(bytes.NewReader(text))
+	c.request.Body = io.NopCloser(again)
 	return text, nil
 }
 
@@ -287,26 +361,4 @@ func (p *Passer) draftsOf(request []byte, batch bool) (drafts []publish.Draft, e
 		err = add(request)
 	}
 	return drafts, err
-}
-
-// relay sends a stand-in's answer on. It takes no header from the peer but those of coverage, and the wait before a retry.
-func (c *call) relay(answer *guest.Answer) error {
-	if _, err := c.out.Write(answer.Body); err != nil {
-		return err
-	}
-	header, mediaType := c.writer.Header(), jsonType
-	for name, value := range map[string]string{
-		client.ViaHeader: answer.Via, client.ConnectedHeader: answer.Connected, client.SyncedAtHeader: answer.SyncedAt,
-		"Retry-After": answer.RetryAfter, "Content-Length": strconv.Itoa(len(answer.Body)),
-	} {
-		if value != "" && !bytes.ContainsFunc([]byte(value), func(r rune) bool { return r < ' ' }) {
-			header.Set(name, value)
-		}
-	}
-	if answer.Status >= http.StatusBadRequest {
-		mediaType = problemType
-	}
-	answer.Body = nil
-	c.start(answer.Status, mediaType)
-	return c.out.sendTo(c)
 }

@@ -26,7 +26,7 @@ type fake struct {
 	held       []string
 	// diesSigned has it decline once it has a signature, and refusesSigned answer 410.
 	down, diesSigned, refusesSigned bool
-	shownAgo                        int64
+	shown                           []Showing
 	syncedTo                        time.Time
 }
 
@@ -38,7 +38,9 @@ func (f *fake) with(change func()) {
 
 func (f *fake) Hold(_ context.Context, writes []Write) error {
 	for _, w := range writes {
-		f.held = append(f.held, string(w.Payload))
+		if !slices.Contains(f.held, string(w.Payload)) {
+			f.held = append(f.held, string(w.Payload))
+		}
 	}
 	return nil
 }
@@ -59,7 +61,7 @@ func (f *fake) handle(ctx context.Context, r *Request, sign publish.Sign) (reply
 	case len(r.Shown) > 0 && r.Shown[0].Count > f.has:
 		reply.Denied = r.Shown[0].ID
 	case r.Call != nil && r.Call.Method == http.MethodGet:
-		f.shownAgo = r.Call.ShownAgo
+		f.shown = r.Call.Shown
 		reply.Answer = Answer{Status: http.StatusOK, Body: fmt.Appendf(nil, `{"findings":[{"id":"f","count":%v}]}`, f.shows)}
 	case r.Call != nil:
 		reply.Answer = Answer{Status: http.StatusCreated, Body: []byte("{}")}
@@ -84,8 +86,8 @@ func newGuest(t *testing.T) (*Guest, []*fake) {
 	registry := lab.Registry()
 	g := New(Config{Node: "guest", Registry: registry, Log: slog.New(slog.DiscardHandler), Dial: func(_ context.Context, n identity.Node) (net.Conn, error) {
 		near, far := net.Pipe()
-		go Serve(t.Context(), far, func(ctx context.Context, r *Request, sign publish.Sign) Reply {
-			reply := byName[n.Name].handle(ctx, r, sign)
+		go Serve(t.Context(), far, func(ctx context.Context, r *Request, from Caller) Reply {
+			reply := byName[n.Name].handle(ctx, r, from.Sign)
 			reply.Process, reply.Summary = uint64(n.Name[0]), registry.View().Summary()
 			return reply
 		})
@@ -105,13 +107,13 @@ func newGuest(t *testing.T) (*Guest, []*fake) {
 }
 
 func read(t *testing.T, g *Guest) (Answer, error) {
-	return g.Read(t.Context(), Call{Method: http.MethodGet}, "")
+	return g.Read(t.Context(), Call{Method: http.MethodGet}, "", Hooks{})
 }
 
 func publishText(t *testing.T, g *Guest, payload string) error {
-	_, err := g.Publish(t.Context(), Call{Method: http.MethodPost, Body: []byte(payload)}, func(claims []publish.Unsigned) ([]sig.Signature, error) {
+	_, err := g.Publish(t.Context(), Call{Method: http.MethodPost, Body: []byte(payload)}, Hooks{Sign: func(claims []publish.Unsigned) ([]sig.Signature, error) {
 		return make([]sig.Signature, len(claims)), nil
-	})
+	}})
 	return err
 }
 
@@ -163,7 +165,7 @@ func TestWhoeverTakesOverGetsTheWritesAndCatchesUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantHeld(t, peers[1], "stored", "in doubt")
-	if peers[1].shownAgo == 0 {
+	if len(peers[1].shown) != 1 {
 		t.Error("the new stand-in was not asked to catch up with the old")
 	}
 
@@ -197,5 +199,15 @@ func TestEveryCountWithAnIDIsFound(t *testing.T) {
 	}
 	if _, err := countsIn([]byte(`{"id":"f","count":1,"count":9}`), ""); err == nil {
 		t.Error("it takes a reply that readers would differ on")
+	}
+}
+
+// It would take the first part of a long answer for all of it.
+func TestAGuestOfAnEarlierReleaseIsDeclined(t *testing.T) {
+	near, far := net.Pipe()
+	go Serve(t.Context(), far, func(context.Context, *Request, Caller) Reply { return Reply{Process: 1} })
+	l := &link{conn: near, silence: maxSilence}
+	if reply, err := l.exchange(Request{}); err != nil || reply.Declined == "" {
+		t.Errorf("its greeting got %+v, %v", reply, err)
 	}
 }

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"fmt"
 	"time"
 
 	"tallowreach.example/echomem/claim"
@@ -10,14 +11,17 @@ import (
 
 // A Request is what a guest asks of a peer. It has at most one of Call, Writes and Shown. One with no Process is a greeting.
 type Request struct {
+	// Level is the guest's.
+	Level int `json:"level"`
 	// Process is that of the peer's greeting. Any other declines, since it may lack what that one was given.
 	Process uint64 `json:"process,omitzero"`
 	// Clock is the guest's, as it sends this.
 	Clock time.Time `json:"clock"`
 	// GuestFor is how long it has been a guest, in microseconds.
 	GuestFor int64 `json:"guest_for"`
-	// KeptDisk says that it is only rebuilding its index, so no answer may lack a claim that it has acknowledged.
-	KeptDisk bool `json:"kept_disk,omitzero"`
+	// Holders is set in the greeting of a guest that is only rebuilding its index, so no answer may lack a claim that it has acknowledged.
+	// It has the permanent nodes as of its stop, any of which may hold the only other copy of one.
+	Holders []claim.EnrolmentID `json:"holders,omitempty"`
 	// Records are to be added first.
 	Records [][]byte `json:"records,omitempty"`
 	Call    *Call    `json:"call,omitempty"`
@@ -33,8 +37,10 @@ type Call struct {
 	Method string            `json:"method"`
 	URI    []byte            `json:"uri"` // which need not be UTF-8
 	Body   []byte            `json:"body,omitempty"`
-	// ShownAgo, unless it is 0, is how many microseconds ago another peer last answered a read. This one must be in sync as of then.
-	ShownAgo int64 `json:"shown_ago,omitzero"`
+	// Corrections are those that the guest has made to its agents' times.
+	Corrections []publish.Correction `json:"corrections,omitempty"`
+	// Shown has the other peers that have answered lately. This one must be in sync as of then.
+	Shown []Showing `json:"shown,omitempty"`
 }
 
 // A Write is a claim that the guest has lately signed.
@@ -46,9 +52,12 @@ type Write struct {
 }
 
 // A Reply answers a Request, unless it has Unsigned. The guest then sends their signatures, and gets another.
+// A long Answer takes several.
 type Reply struct {
 	// Declined says why the peer cannot serve this guest now.
 	Declined string `json:"declined,omitempty"`
+	// Busy says that it declines only this connection, and has not read the request.
+	Busy bool `json:"busy,omitzero"`
 	// Process and Summary, which is that of the peer's records, answer a greeting.
 	Process uint64 `json:"process,omitzero"`
 	Summary []byte `json:"summary,omitempty"`
@@ -60,6 +69,13 @@ type Reply struct {
 	Answer   Answer             `json:"answer,omitzero"`
 }
 
+func (r *Reply) refusal() error {
+	if r.Declined == "" {
+		return nil
+	}
+	return fmt.Errorf("it declines: %.200s", r.Declined)
+}
+
 // An Answer is the HTTP reply to a Call. Connected, SyncedAt and RetryAfter are its headers.
 type Answer struct {
 	Status     int    `json:"status"`
@@ -67,6 +83,10 @@ type Answer struct {
 	SyncedAt   string `json:"synced_at"`
 	RetryAfter string `json:"retry_after,omitempty"`
 	Body       []byte `json:"body"`
+	// More is set if the body goes on in the next Reply.
+	More bool `json:"more,omitzero"`
 	// Via names the stand-in. The guest fills it in.
 	Via string `json:"-"`
+	// began is when it began to arrive.
+	began time.Time
 }
