@@ -105,7 +105,7 @@ func TestNoNodeStandsInForAKeptDiskWhileAnotherOwes(t *testing.T) {
 				ages[rank] = coverage.Age(n.now, n.now)
 			}
 		}
-		n.Merge(n.now, ages, c.mayOwe, c.owing, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
+		n.Merge(n.now, n.now, ages, c.mayOwe, c.owing, nil, n.roster.OrderOf(n.roster.Keys), true, nil)
 		admits := func(keptDisk bool) bool {
 			return n.WouldAdmit(n.now, n.now-time.Second, n.roster.RankOf(e), false, keptDisk)
 		}
