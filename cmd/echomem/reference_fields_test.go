@@ -137,6 +137,8 @@ func (s apiSchema) kind() string {
 		return "map of " + values.kind()
 	case s.Format == "date-time":
 		return "time"
+	case s.Type == nil:
+		return "any"
 	case s.ContentEncoding != "":
 		return s.ContentEncoding
 	}
