@@ -5,9 +5,8 @@ import "tallowreach.example/echomem/internal/manifest"
 // Readers see a drop before the store has made it durable, which takes many flushes. So the manifest has the cut first. A node that
 // starts with its store behind that owes the drop: it makes it again, and answers no read meanwhile.
 
-// announce passes over an error, since a drop must work on a disk that is full.
-func (c *Collector) announce(cut Cut) {
-	_ = c.store.Manifest().Update(func(r *manifest.Record) { r.Dropping = noteOf(cut, nil) })
+func (c *Collector) announce(cut Cut) error {
+	return c.store.RememberIfRoom(func(r *manifest.Record) { r.Dropping = noteOf(cut, nil) })
 }
 
 // Announced returns the last cut that this node began to drop for, or none.

@@ -3,6 +3,8 @@ package retention
 import (
 	"log/slog"
 	"math/rand/v2"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +33,30 @@ func TestACutThatReadersHaveSeenOutlastsAPowerCut(t *testing.T) {
 	}
 	if after := open(fs.Crash(rand.New(rand.NewPCG(1, 0)))); c.Cut() != cut || after.Announced() != cut {
 		t.Errorf("readers saw %+v, and the next start finds %+v", c.Cut(), after.Announced())
+	}
+}
+
+func TestOnlyAFullDiskDropsWithoutRecordingItsCutFirst(t *testing.T) {
+	for cause, drops := range map[syscall.Errno]bool{syscall.EIO: false, syscall.ENOSPC: true} {
+		registry, fs, cut := identitytest.NewLab(t).Registry(), disktest.New(), Cut{Policy: 1, Horizon: 1000 * second, Level: KeepLevel}
+		s, err := store.Open(store.Options{FS: fs, Dir: "/data", Signers: registry})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = s.Close() })
+		c := NewCollector(s, query.New(s), registry.Policy, slog.New(slog.DiscardHandler))
+		if _, err := c.Do(t.Context(), Task{Verb: Mark, Cut: cut}, Needed{}); err != nil {
+			t.Fatal(err)
+		}
+		fs.SetHook(func(op disktest.Op) error {
+			if op.Kind == disktest.Write && strings.Contains(op.Path, "manifest") {
+				return cause
+			}
+			return nil
+		})
+		if _, err := c.Do(t.Context(), Task{Verb: Drop, Cut: cut}, Needed{}); (c.Cut() == cut) != drops {
+			t.Errorf("after %q, readers see %+v: %v", cause, c.Cut(), err)
+		}
 	}
 }
 

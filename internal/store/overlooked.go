@@ -12,12 +12,13 @@ import (
 // A part of either log is overlooked if the disk refused it at a drop, which spared it. If that error passes, its young records are
 // taken in. The old ones are not, since they may be of claims that were held elsewhere in the store, and have been dropped.
 
-// noteOverlooked comes before each drop. Its error is passed over, since a full disk needs the drop.
-func (s *Store) noteOverlooked(inLog []blocklog.Span) {
+// noteOverlooked comes before each drop.
+func (s *Store) noteOverlooked(inLog []blocklog.Span) error {
 	log, pool := pairsOf(inLog), pairsOf(s.pool.Unread())
 	if r := s.manifest.Record(); !slices.Equal(log, r.OverlookedLog) || !slices.Equal(pool, r.OverlookedPool) {
-		_ = s.manifest.Update(func(r *manifest.Record) { r.OverlookedLog, r.OverlookedPool = log, pool })
+		return s.RememberIfRoom(func(r *manifest.Record) { r.OverlookedLog, r.OverlookedPool = log, pool })
 	}
+	return nil
 }
 
 // mayBeDropped reports whether a record is overlooked, and of a kind that expires.

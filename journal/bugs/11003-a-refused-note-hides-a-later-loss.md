@@ -7,6 +7,9 @@ The manifest's `Note` and `Flush` discarded their errors, and the store counted 
 Both now return them, and the store stops as after a failed flush of the log. A disk that is only full goes on, so that it can drop claims, and gets the note once it has room.
 The cost is that a node whose manifest cannot be written takes no publishes.
 
-`TestNoFlushIsAcknowledgedWhileTheManifestRefusesItsNote` shows it.
+Reading found the same in the two changes that must precede a drop: its cut, and the parts of the log that it could not read. They now follow that rule too.
+The other changes whose errors are passed over are tried again by their owners, or cost only time.
+
+`TestNoFlushIsAcknowledgedWhileTheManifestRefusesItsNote` and `TestOnlyAFullDiskDropsWithoutRecordingItsCutFirst` show it.
 
 Topic: The store
