@@ -2,7 +2,7 @@
 // peer, its stand-in. The stand-in answers each as it would its own agent's. The guest signs claims, and a second peer confirms counts.
 //
 // Invariant: whichever store answers a call, a peer's or the guest's own, holds every claim that the guest has signed in the last minute.
-// Invariant: one that takes over reads from another is first in sync as of that one's last answer.
+// Invariant: one that takes over from another is first in sync as of that one's last answer.
 // A call for which either cannot be had is refused.
 package guest
 
@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/claim/sig"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/publish"
@@ -32,6 +33,7 @@ var (
 	ErrSigned   = errors.New("the claims may or may not be stored")
 	errNoSecond = errors.New("no second peer can confirm the counts")
 	errDenied   = errors.New("a second peer has a lower count")
+	errLapsed   = errors.New("a second peer is too slow to confirm the counts")
 	errReplaced = errors.New("another peer has taken over")
 )
 
@@ -68,25 +70,27 @@ const (
 // Guest is one node's side of passed calls. It is safe for concurrent use, and does nothing until a call comes.
 type Guest struct {
 	Config
-	at     atomic.Int32 // a stage, which changes under mu
-	began  atomic.Pointer[time.Time]
-	passed atomic.Bool
-	// keptDisk is that of a Request.
-	keptDisk atomic.Bool
+	at       atomic.Int32 // a stage, which changes under mu
+	began    atomic.Pointer[time.Time]
+	passed   atomic.Bool
+	signedAt atomic.Int64
+	// holders is that of a Request.
+	holders atomic.Pointer[[]claim.EnrolmentID]
 
 	mu sync.Mutex
 	choice
 	memory
+	shown
 	// own and ownAccepted are the guest's store, as given writes that may wait and as given those that may not.
 	own, ownAccepted holder
-	// shownAt is when a read was last answered, and shownBy the process of the peer that gave it.
-	shownAt time.Time
-	shownBy uint64
 }
 
 // New returns a node that is no guest yet.
 func New(c Config) *Guest {
-	return &Guest{Config: c, choice: choice{heard: make(chan struct{})}, own: newHolder(true), ownAccepted: newHolder(true)}
+	return &Guest{
+		Config: c, choice: choice{heard: make(chan struct{})}, shown: shown{shownBy: map[*peer]time.Time{}},
+		own: newHolder(true), ownAccepted: newHolder(true),
+	}
 }
 
 func (g *Guest) stage() stage { return stage(g.at.Load()) }
@@ -99,6 +103,9 @@ func (g *Guest) Passing() bool { return g.stage() == passing }
 
 // HasPassed reports whether any call has been passed. Until then the node's own store needs no preparing.
 func (g *Guest) HasPassed() bool { return g.passed.Load() }
+
+// SignedAt returns when a passed claim was last signed, in microseconds since 1970, or 0.
+func (g *Guest) SignedAt() int64 { return g.signedAt.Load() }
 
 // Age returns how long ago the node became a guest, which it must have.
 func (g *Guest) Age() time.Duration { return time.Since(*g.began.Load()) }
@@ -113,25 +120,22 @@ func (g *Guest) StandIn() string {
 	return g.peers[0].node.Name
 }
 
-// HasShown reports whether peers have answered reads with claims that the node's own store may lack.
-func (g *Guest) HasShown() bool {
-	if !g.Away() {
-		return false
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.shownBy != 0
-}
-
 // Begin makes the node a guest. keptDisk is set if it still has all that it has acknowledged.
 func (g *Guest) Begin(keptDisk bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.keptDisk.Store(keptDisk)
-	if g.stage() != passing {
-		g.began.Store(new(time.Now()))
-		g.at.Store(int32(passing))
+	if g.stage() == passing {
+		return
 	}
+	var holders []claim.EnrolmentID
+	if keptDisk {
+		for _, n := range g.Registry.View().Permanent() {
+			holders = append(holders, n.Enrolment)
+		}
+	}
+	g.holders.Store(&holders)
+	g.began.Store(new(time.Now()))
+	g.at.Store(int32(passing))
 }
 
 // End stops the passing of calls, once the node is ready or is stopping.
@@ -191,15 +195,15 @@ func (g *Guest) CanPass(ctx context.Context, read bool) bool {
 }
 
 // Read returns a stand-in's answer, once a second peer has confirmed its counts. id is the one in the call's path, if any.
-func (g *Guest) Read(ctx context.Context, call Call, id string) (Answer, error) {
+func (g *Guest) Read(ctx context.Context, call Call, id string, hooks Hooks) (Answer, error) {
 	denials := 0
 	return g.pass(ctx, func(p *peer) (answer Answer, next retry, err error) {
-		g.mu.Lock()
-		if call.ShownAgo = 0; g.shownBy != p.process && g.shownBy != 0 {
-			call.ShownAgo = max(1, time.Since(g.shownAt).Microseconds())
+		answer, err = g.call(ctx, p, call, hooks)
+		if err != nil {
+			return answer, onAnother, err
 		}
-		g.mu.Unlock()
-		answer, counts, err := g.call(ctx, p, call, id, nil)
+		arrived := time.Now()
+		counts, err := countsIn(answer.Body, id)
 		if err != nil {
 			return answer, onAnother, err
 		}
@@ -211,39 +215,47 @@ func (g *Guest) Read(ctx context.Context, call Call, id string) (Answer, error) 
 			return answer, onAnother, err
 		} else if err != nil {
 			return answer, never, err
+		} else if answer.hasLapsed(time.Since(arrived)) {
+			return answer, again, errLapsed
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if !g.isStandIn(p) {
 			return answer, again, errReplaced
 		}
-		if answer.Status < http.StatusBadRequest {
-			g.shownAt, g.shownBy = time.Now(), p.process
-		}
+		g.noteAnswer(p, &answer)
 		return answer, never, nil
 	})
 }
 
-// Publish returns a stand-in's answer to a call whose claims sign checks and signs.
-func (g *Guest) Publish(ctx context.Context, call Call, sign publish.Sign) (Answer, error) {
+// Publish returns a stand-in's answer to a call that brings claims.
+func (g *Guest) Publish(ctx context.Context, call Call, hooks Hooks) (Answer, error) {
+	sign := hooks.Sign
 	return g.pass(ctx, func(p *peer) (Answer, retry, error) {
 		var signed []*write
-		answer, counts, err := g.call(ctx, p, call, "", func(claims []publish.Unsigned) (signatures []sig.Signature, err error) {
+		hooks.Sign = func(claims []publish.Unsigned) (signatures []sig.Signature, err error) {
 			if signatures, err = sign(claims); err == nil {
 				signed, err = g.noteSigned(p, claims, signatures)
 			}
 			return signatures, err
-		})
-		if err == nil && len(counts) > 0 {
-			err = errors.New("it gives a count with a publish")
 		}
+		answer, err := g.call(ctx, p, call, hooks)
+		if err == nil && !answer.More {
+			err = CheckUncounted(answer.Body)
+		}
+		g.mu.Lock()
+		if err == nil || hooks.streams(&answer) {
+			g.noteAnswer(p, &answer)
+		}
+		if err != nil || answer.Status >= http.StatusInternalServerError {
+			g.offerAgain(signed)
+		}
+		g.mu.Unlock()
 		switch refused := answer.Status/100 == 4; {
-		case errors.Is(err, ErrBusy):
-			return answer, never, err
-		case err != nil && signed == nil:
+		case err != nil && signed == nil && !hooks.streams(&answer):
 			return answer, onAnother, err
 		case err != nil: // a request with no time of its own would make a second claim on another
-			if ctx.Err() == nil {
+			if ctx.Err() == nil && !IsOwn(err) {
 				g.drop(p, err)
 			}
 			err = fmt.Errorf("%w, so %w", err, ErrSigned)
@@ -270,9 +282,10 @@ func (g *Guest) noteSigned(p *peer, claims []publish.Unsigned, signatures []sig.
 		return nil, errReplaced
 	}
 	if signed := g.remember(writes, &p.holder); signed != nil {
+		g.signedAt.Store(time.Now().UnixMicro())
 		return signed, nil
 	}
-	return nil, ErrBusy
+	return nil, Own(ErrBusy)
 }
 
 // retry says what follows a failed attempt.
@@ -299,7 +312,10 @@ func (g *Guest) pass(ctx context.Context, attempt func(*peer) (Answer, retry, er
 		if err == nil {
 			return answer, nil
 		}
-		if failure = fmt.Errorf("its call to %s failed: %w", p.node.Name, err); next == never || ctx.Err() != nil {
+		if !IsOwn(err) {
+			g.dropIfLate(ctx, p)
+		}
+		if failure = fmt.Errorf("its call to %s failed: %w", p.node.Name, err); next == never || IsOwn(err) || ctx.Err() != nil {
 			break
 		} else if next == onAnother {
 			g.drop(p, err)
@@ -318,32 +334,28 @@ func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
 			return err
 		}
 		if len(records) > 0 {
-			if _, err := g.ask(ctx, p, Request{Records: records}, nil); err != nil {
+			if _, err := g.ask(ctx, p, Request{Records: records}, Hooks{}); err != nil {
 				return err
 			}
 		}
 		p.told.Store(view)
 	}
 	return g.offer(ctx, &p.holder, func(writes []Write) error {
-		_, err := g.ask(ctx, p, Request{Writes: writes}, nil)
+		_, err := g.ask(ctx, p, Request{Writes: writes}, Hooks{})
 		return err
 	})
 }
 
-// call returns a peer's answer, and the counts in it.
-func (g *Guest) call(ctx context.Context, p *peer, call Call, id string, sign publish.Sign) (Answer, []Count, error) {
+func (g *Guest) call(ctx context.Context, p *peer, call Call, hooks Hooks) (Answer, error) {
 	g.passed.Store(true)
-	reply, err := g.ask(ctx, p, Request{Call: &call}, sign)
-	if err != nil {
-		return Answer{}, nil, err
+	g.mu.Lock()
+	call.Shown = g.showings(p.process)
+	g.mu.Unlock()
+	reply, err := g.ask(ctx, p, Request{Call: &call}, hooks)
+	if class := reply.Answer.Status / 100; err == nil && class != 2 && class != 4 && class != 5 {
+		err = fmt.Errorf("it answers with the status %d", reply.Answer.Status)
 	}
-	answer := reply.Answer
-	if class := answer.Status / 100; class != 2 && class != 4 && class != 5 {
-		return Answer{}, nil, fmt.Errorf("it answers with the status %d", answer.Status)
-	}
-	answer.Via = p.node.Name
-	counts, err := countsIn(answer.Body, id)
-	return answer, counts, err
+	return reply.Answer, err
 }
 
 // confirm has a second peer check a stand-in's counts.
@@ -356,9 +368,10 @@ func (g *Guest) confirm(ctx context.Context, standIn *peer, counts []Count) erro
 		if p == nil {
 			break
 		}
-		switch reply, err := g.ask(ctx, p, Request{Shown: counts}, nil); {
+		switch reply, err := g.ask(ctx, p, Request{Shown: counts}, Hooks{}); {
 		case err != nil && ctx.Err() != nil:
-			return err
+			g.dropIfLate(ctx, p)
+			return Own(err)
 		case err != nil:
 			g.drop(p, err)
 		case reply.Denied != "":
