@@ -13,6 +13,6 @@ The other way was to record at a clean stop that a majority held all. No node kn
 
 **Cost.** A moved, rekeyed, old or damaged disk gives 503 until it is ready. So does a rebuild, if another node was wiped, rebooted, added or retired while this one was stopped.
 
-See `TestWhichDisksBeganEmpty`, `TestNoNodeStandsInForAKeptDiskWhileAnotherOwes`, `TestNoNodeStandsInForAKeptDiskOnceAnotherHasLeft` and `TestAGuestThatIsHeldPassesCallsToAPeerThatIsNot`.
+See `TestOnlyAnEmptyDiskOrACleanRebuildPassesCalls`, `TestWhichDisksBeganEmpty`, `TestNoNodeStandsInForAKeptDiskWhileAnotherOwes`, `TestNoNodeStandsInForAKeptDiskOnceAnotherHasLeft` and `TestAGuestThatIsHeldPassesCallsToAPeerThatIsNot`.
 
 Topic: Running a lab
