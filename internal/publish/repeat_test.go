@@ -76,3 +76,31 @@ func TestAnImportOfAClaimThatItsKeyWithdrewGetsThatClaim(t *testing.T) {
 		n.want("after news", 1, 1)
 	})
 }
+
+func TestALogUnderASecondMethodsNameGetsItsFirstClaim(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		by := func(method, run, body string) Draft {
+			c := logOf(run)
+			c.Method, c.Body = method, body
+			return in(0, c)
+		}
+		n.say(n.ann, by("", "1", ""))
+		first := n.say(n.ann, by("asan", "1", ""))
+		if n.say(n.ann, by("addresssanitizer", "1", "")) != first || must(n.Queries.Claim(first)).Method != "asan" {
+			t.Error("one log has two methods, or has lost its first")
+		}
+		unkeyed := by("fuzz", "1", "")
+		unkeyed.Key = claim.Digest{}
+		for what, id := range map[string]claim.ID{
+			"another run":      n.say(n.ann, by("fuzz", "2", "")),
+			"another text":     n.say(n.ann, by("fuzz", "1", "news")),
+			"another agent":    n.say(n.bob, by("fuzz", "1", "")),
+			"one with no key":  n.say(n.ann, unkeyed),
+			"the first method": n.say(n.ann, by("ASan", "1", "")),
+		} {
+			if id == first {
+				t.Errorf("%s was not stored", what)
+			}
+		}
+	})
+}

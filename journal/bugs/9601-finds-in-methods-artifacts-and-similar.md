@@ -4,7 +4,7 @@ Found by a model that tested one real node from outside. Each history was run on
 
 | Bug | What goes wrong | Why it stays |
 | --- | --- | --- |
-| 9601 | After a resolve, one log that its agent imports under two names gives two open methods. Forgetting `--method` is enough, now that an import has a default. `methods` is not raised. | The fix is a rule of counting: only a run's first open claim that names a method should offer one. |
+| 9601 | After a resolve, one log that its agent imports under two names gives two open methods. Forgetting `--method` is enough, now that an import has a default. `methods` is not raised. | [Since fixed](9601-one-log-gives-two-open-methods.md). |
 | 9602 | Of 20 agents that attached 32 MiB at once, 16 got 429 until the command gave up, within 5 s. An upload takes three times its size from the budget for publishes. The node peaked at 276 MB under 60 uploads, and a small publish took 75 ms meanwhile. | It is a clear refusal, and bounds the memory. |
 | 9603 | A withheld claim no longer shows its large attachment's hash, but whoever noted that can still read the file through any node. | Other claims may have attached the same file, and nothing indexes them. |
 
