@@ -27,7 +27,8 @@ type owed struct {
 	lostAt       time.Duration
 	// leftAt is when a permanent node last left the roster, or may have.
 	leftAt time.Duration
-	// newDiskAt is when this node last heard that another had begun to owe.
+	// newDiskAt is when this node last heard that another had begun to owe, less the blur of a watermark. No disk is drained,
+	// replaced and heard of again in that time, and a new lab would otherwise wait for one more round of heartbeats.
 	newDiskAt time.Duration
 }
 
