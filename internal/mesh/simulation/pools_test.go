@@ -204,3 +204,23 @@ func TestAWipedNodeAlsoAsksTheNodesThatItLearnsOfLater(t *testing.T) {
 		return unless(slices.Contains(n.state.Reclaiming, "later"))
 	})
 }
+
+func TestAPendingClaimIsCopiedAgainWhileOtherNodesKeepStarting(t *testing.T) {
+	t.Parallel()
+	w := running(t, setup{nodes: 12})
+	each(w.all, func(n *node) { n.poolHalfFull = true }) // so no loan to a root makes a copy
+	home := w.all[7]
+	c := w.orphans(home, 1)[0]
+	restarts := 0
+	w.every(150*time.Millisecond, func() {
+		n := w.all[8+restarts%4]
+		restarts++
+		n.kill()
+		n.start()
+	})
+	w.run(3 * time.Second)
+	for _, n := range w.pooling(c, home) {
+		n.wipe()
+	}
+	w.copiedAgain(10*time.Second, home, c)
+}

@@ -38,6 +38,8 @@ type Audit struct {
 	pass            *pass
 	dials           peers.Backoff
 	absence         absence
+	// openSince is when the first began of the audits that have since left claims open, one after another.
+	openSince time.Duration
 	// Inquiry is given the copies that each audit finds cause to ask about.
 	Inquiry Inquiry
 }
@@ -98,6 +100,9 @@ func (a *Audit) Due(cause bool) bool {
 // roster. If listed is not nil, those claims count as under-replicated until they are vouched for, and it is then told how many the last audit left.
 func (a *Audit) Begin(listed func(stillOpen uint64)) {
 	r, horizon := a.links.Roster(), a.own().Horizon
+	if !a.Open() {
+		a.openSince = a.links.Now()
+	}
 	a.listing, a.beganAt, a.roster, a.horizon = true, a.links.Now(), r.Hash, horizon
 	away := a.absence.take()
 	unheard, lacked := a.Inquiry.take()
@@ -192,7 +197,7 @@ func (a *Audit) nextPass() *pass {
 			taker = p
 		}
 	}
-	if !a.links.Due(a.beganAt + sendAfter) {
+	if !a.links.Due(a.openSince + sendAfter) {
 		return nil
 	}
 	a.doubted = true
