@@ -111,6 +111,11 @@ func (s *server) addRecords(c *call, _ *struct{}) (client.RecordsAdded, error) {
 }
 
 func (s *server) takeRecords(c *call, given client.Records) (reply client.RecordsAdded, err error) {
+	// A restore brings many records at once, and must take the lab's history as it was.
+	if len(given.Records) == 1 && s.Registry.EndsVerdictUnawares(given.Records[0]) {
+		return reply, invalid("records", "the lab keeps the sightings with the verdict %q, and this policy would let them expire, "+
+			"since the command that signed it knows of no --keep-verdict; run `retain` with this node's release", s.Registry.Policy().KeepVerdict)
+	}
 	if reply.Added, err = s.Registry.AddOrForget(given.Records...); err != nil {
 		return reply, err
 	}
