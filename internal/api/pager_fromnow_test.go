@@ -93,3 +93,15 @@ func TestFromNowPagesInDoubtWhatARefilledNodeCannotPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFromNowHasSkippedHoldsUpNoPage(t *testing.T) {
+	withPagedNode(t, fromNow(joinedCrashes), func(n *pagedNode) {
+		n.condition, n.roundTrip = twiceExploitable, 400*time.Millisecond
+		for i := range 50 {
+			n.judge(fmt.Sprint("old", i), "reported", "exploitable")
+		}
+		n.startPager()
+		n.judge("new", "reported", "exploitable") // before the pager's own watches open
+		n.wantWithin(2*riseBound, "+new")
+	})
+}

@@ -40,7 +40,8 @@ func (r *run) follow(ctx context.Context) error {
 		}
 	}
 	for id, was := range r.Standing {
-		if r.Threshold.Open && len(was.Sightings) == 0 { // it was taken from an event, or from an older pager's file
+		// One that was taken from an event, or from an older pager's file, has no sightings. With a condition, its subject leads to it.
+		if r.Threshold.Open && len(was.Sightings) == 0 && r.If.Count == 0 {
 			r.agenda.askWhenIdle(id)
 		} else if position == "" {
 			r.agenda.unnamed[id] = true
