@@ -12,6 +12,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk/disktest"
 	"tallowreach.example/echomem/internal/identity"
+	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -176,6 +177,13 @@ func TestAgentsAreListedByWhatTheySignedRecently(t *testing.T) {
 		w.equal("past it", listed(), []string{"agent-002 1/1", "agent-001 0/2"})
 		s = w.open(fs.Kill())
 		w.equal("after a replay", listed(), []string{"agent-001 0/2", "agent-002 0/1"})
+		trust := func(trusted bool) { must(t, s.Remember(func(r *manifest.Record) { r.Node.Trusted = trusted })) }
+		trust(false)
+		ingest(t, s, w.observe(1, "refilled"))
+		trust(true)
+		ingest(t, s, w.observe(2, "new"))
+		trust(true)
+		w.equal("after a refill", listed(), []string{"agent-002 1/2", "agent-001 0/3"})
 	})
 }
 

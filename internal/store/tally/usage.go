@@ -51,8 +51,8 @@ func (m *Meter) recent(now time.Time) []sample {
 	return m.samples
 }
 
-// restart makes nothing so far recent.
-func (m *Meter) restart(now time.Time) {
+// Restart makes nothing so far recent.
+func (m *Meter) Restart(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.samples = nil
@@ -61,7 +61,7 @@ func (m *Meter) restart(now time.Time) {
 	}
 }
 
-// Window returns how far back the recent figures go. It is short after a restart.
+// Window returns how far back the recent figures go. It is short after a restart or a refill.
 func (m *Meter) Window(now time.Time) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()

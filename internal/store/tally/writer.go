@@ -148,7 +148,7 @@ func (w *Writer) arrival() Arrival { return Arrival{w.signers.SignerTable.Applie
 
 // Replayed says that all so far is from before the store was opened, so that it is not known when any of it came.
 func (w *Writer) Replayed() {
-	w.Meter.restart(time.Now())
+	w.Meter.Restart(time.Now())
 	w.signers.Arrivals.restart(w.arrival())
 }
 
