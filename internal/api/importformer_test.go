@@ -127,3 +127,17 @@ func TestABareHashOfALogIsNoImportOfIt(t *testing.T) {
 	}
 	equal(t, "the count", must(n.ann.Finding(t.Context(), finding)).Count, 3)
 }
+
+func TestALogIsNotIndependentOfItsOwnCopy(t *testing.T) {
+	n := newTestNode(t)
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(release.Level))))
+	seen := func(agent *client.Client, run, report string, copied bool) string {
+		return n.publish(agent, client.Request{Kind: client.Observe, Subject: "bug", Verdict: "v", Run: run, Report: report, Copy: copied}).ID
+	}
+	copied := seen(n.ann, "log", "", true)
+	for original, want := range map[string]int{
+		seen(n.bob, "log", "", false): 1, seen(n.bob, "process", "log", false): 1, seen(n.bob, "other", "", false): 0,
+	} {
+		equal(t, "the roots that are the same run", must(n.ann.Compare(t.Context(), copied, original)).Copied, want)
+	}
+}

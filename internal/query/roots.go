@@ -56,23 +56,35 @@ func (q *Queries) Compare(ctx context.Context, a, b claim.ID) (lineage.Compariso
 }
 
 // copiedRuns counts the roots beneath b alone that are copies, or whose run, or the report that is their key, a root of a has too, as its run or its report.
+// So is one whose run or report a root of a passes on as a copy.
 func (v *View) copiedRuns(sweep *lineage.Sweep) (copied int, err error) {
 	var names runNames
-	ofA := map[uint32]bool{}
-	if err := v.eachRun(sweep.Roots(), &names, func(c *counting.Claim) { ofA[c.Run], ofA[c.Report] = true, true }); err != nil {
+	ofA, copiedInA := map[uint32]bool{}, map[uint32]bool{}
+	if err := v.eachRun(sweep.Roots(), &names, func(c *counting.Claim) error {
+		if c.Role != counting.Copy {
+			ofA[c.Run], ofA[c.Report] = true, true
+			return nil
+		}
+		held, err := v.load(c.Seq) // the index gives a copy no run
+		if held.Run != "" {
+			copiedInA[names.of(claim.DigestOf(held.Run))] = true
+		}
+		return err
+	}); err != nil {
 		return 0, err
 	}
-	err = v.eachRun(sweep.OnlyB(), &names, func(c *counting.Claim) {
+	err = v.eachRun(sweep.OnlyB(), &names, func(c *counting.Claim) error {
 		byReport := c.Label().ByReport && ofA[c.Report]
-		if c.Role == counting.Copy || ofA[c.Run] || byReport {
+		if c.Role == counting.Copy || ofA[c.Run] || byReport || copiedInA[c.Run] || copiedInA[c.Report] {
 			copied++
 		}
+		return nil
 	})
 	return copied, err
 }
 
 // eachRun calls fn with each root that has a run, or is a copy.
-func (v *View) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*counting.Claim)) error {
+func (v *View) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*counting.Claim) error) error {
 	read := 0
 	for seq := range roots {
 		read++
@@ -84,10 +96,12 @@ func (v *View) eachRun(roots iter.Seq[uint64], names *runNames, fn func(*countin
 			continue
 		}
 		c, err := names.claimOf(v, &root)
+		if err == nil {
+			err = fn(&c)
+		}
 		if err != nil {
 			return err
 		}
-		fn(&c)
 	}
 	return nil
 }

@@ -136,8 +136,10 @@ func (w *world) checkRoots(s *Store, o *oracle) {
 		}
 		for root := range rootsB {
 			for other := range rootsA {
-				if !rootsA[root] && root.Copy || !rootsA[root] && hasRun(root) && !other.Copy && (root.Run == other.Run || runOf(root) == other.Report ||
-					keyedByReport(root) && (root.Report == runOf(other) || root.Report == other.Report)) {
+				sameAct := hasRun(root) && !other.Copy && (root.Run == other.Run || runOf(root) == other.Report ||
+					keyedByReport(root) && (root.Report == runOf(other) || root.Report == other.Report))
+				copiedInA := hasRun(root) && other.Copy && other.Run != "" && (root.Run == other.Run || root.Report == claim.DigestOf(other.Run))
+				if !rootsA[root] && (root.Copy || sameAct || copiedInA) {
 					want.Copied++
 					break
 				}
