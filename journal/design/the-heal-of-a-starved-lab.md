@@ -8,7 +8,7 @@ A model repeated the miss on 48 processes with twelve cores, where the limit is 
 | The gate for bulk work left 28% of the cores idle, with no live work to protect. | In a split's heal, while the lab acknowledges under 50 claims a second, a backlog gets its node's whole share. | `TestAHealGivesWayOnlyToALabThatPublishes` |
 | A node that had pulled 4,097 claims from its own side took itself for fed, and gave up every comparison with a busy peer. One stalled for 50 s. | Only a complete pull from the other side, or from a peer that is not busy, counts. A node between two parts says that it is busy. | `TestANodeThatHasHadAPartOfABacklogGoesOnAtOnce` |
 | Every node of a crowded machine took all its processors: 28.5 µs a claim on eight, and 21.1 on one. | With under a core for each node, it widens only on measured use. | `TestANodeWidensAheadOfWorkOnlyIfItHasACoreToItself` |
-| The trees joined before the copy, so a root could not accept the other side's live claims. They went through pools, and came again. | No uplink is taken across a split until the backlog is here. | `TestTheTreesJoinOnlyOnceARootHasTheBacklog` |
+| The trees joined before the copy, so a root could not accept the other side's live claims. They went through pools, and came again. | No uplink is taken across a split until the backlog is here. **Not in the product:** see below. | |
 
 Seconds until agreement, with each rule alone. Each figure is one run of 24 nodes on six cores.
 
@@ -23,7 +23,8 @@ On the 48 nodes, all four made 102 and 113 s into 56 and 57, and under load 88 a
 
 - **The whole share under load too** took 53 s, but a publish's median went from 9 to 139 ms, and 240 nodes refused 150 reads.
 - **Resting twice the wait, and not 16 times,** took 33 s, against 26 with the whole share.
-- **Keeping the trees apart by the peer's watermark alone** made a node that already had the backlog drop each new uplink and compare again: six dials a node, where a simulated scenario allows five. So a node that is fed joins at once.
+- **Keeping the trees apart by the peer's watermark alone** made a node that already had the backlog drop each new uplink and compare again: six dials a node, where a simulated scenario allows five. Letting a node that is fed join at once mended that, and the simulation then passed on four seeds.
+  That form is [kept as a patch](../paths/trees-apart-until-the-backlog.patch). It adds a rule whose own gain is within the noise above, and it masks three others in their scenarios: a search that outlasts a pull, young claims from an earlier cut, and a heal that is no result of an overload. Those would need scenarios with a short or uneven split first.
 - The stall of the second cause shows in the simulation only with hundreds of thousands of claims, where a comparison is dear before it lists its first id. Even then it lasts seconds: up to 3.4 on twelve seeds, against 0.7 with the rule.
 
 ## Costs

@@ -55,22 +55,3 @@ func TestAHealGivesWayOnlyToALabThatPublishes(t *testing.T) {
 		})
 	}
 }
-
-func TestTheTreesJoinOnlyOnceARootHasTheBacklog(t *testing.T) {
-	t.Parallel()
-	const missing = 10_000
-	w := afterTenMinutes(t, 12, missing)
-	w.heal()
-	var first *node
-	w.within(time.Minute, "an uplink across", func() error {
-		for _, n := range w.all {
-			if up := n.uplink(); up != nil && w.sideOf(up.rank) != w.sideOf(n.rank) {
-				first = n
-			}
-		}
-		return unless(first != nil)
-	})
-	if held := len(first.store.log); held < 2*missing {
-		t.Errorf("rank %d has joined the other side's tree with %d claims", first.rank, held)
-	}
-}
