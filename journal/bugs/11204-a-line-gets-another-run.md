@@ -6,7 +6,7 @@ A model testing real processes found it. A dated line that 0.5.0 had imported re
 
 **Fix.** The run is from parsed times, and ignores `"copy":false` and empty members of evidence. A line that already had that form keeps its run. For a line that is dated or was respelt, the import first lists its finding's claims of those dates. It keeps the run that 0.6.0 gave if any agent has that, and skips a line that the agent has with no run, unless under a revoked key.
 
-**Cost.** One more read for each finding of such lines, in each round of 4,000. On a refilling node such a file waits, if it is older than the node's start. A line that 0.6.0 imported in one spelling still counts again in another.
+**Cost.** One more read for each finding of such lines, in each round of 4,000. On three crowded cores, 30,000 dated lines in as many findings took 6.8 and 7.8 s, against 4.5 and 5.4 s with 0.6.0. In one finding they took about the same. On a refilling node such a file waits, if it is older than the node's start. A line that 0.6.0 imported in one spelling still counts again in another.
 
 **Test.** `TestALineCountsOnceHoweverItIsSaved` and `TestALineThatAnEarlierReleaseImportedAddsNothing`.
 
