@@ -43,21 +43,24 @@ class Pager:
         last = {r["id"]: r for r in g.reports().values()}
         return sorted((g.bug(m, f), g.count(r)) for f, r in last.items() if not r.get("fell"))
 
-    def meets_condition(g, m, f):
+    def meets_condition(g, m, f, nodes):
         verdict, least = g.condition
         place, numbers = (m.root, m.jev) if "joined" in g.q else (str, m.ev)
         return any(
             s.verdict == verdict
             and place(s.subject) == place(m.said[f].subject)
             and numbers[other].n["count"] >= least
+            and numbers[other].n["nodes"] >= nodes
             for other, s in m.said.items()
         )
 
-    def due(g, m):
+    def due(g, m, by_the_node=False):
+        """The pager holds a condition to the threshold's nodes too. A node holds it only to its count."""
+        nodes = 0 if by_the_node else g.q.get("min_nodes", 0)
         return sorted(
             (g.bug(m, f), count * ("changes" in g.q))
             for f, count in m.matches(g.q, True).items()
-            if not g.condition or g.meets_condition(m, f)
+            if not g.condition or g.meets_condition(m, f, nodes)
         )
 
     async def judge(g, m):
@@ -72,7 +75,7 @@ class Pager:
             question["if"] = "{}:{}".format(*g.condition)
         answers = [await g.node.get(url(f"/v1/findings/{f}/standing", question)) for f in m.said]
         stand = sorted((g.bug(m, a["id"]), g.count(a)) for a in answers if a.get("leader") == a["id"])
-        differ("pager: answers", stand, g.due(m), question)
+        differ("pager: answers", stand, g.due(m, by_the_node=True), question)
         reports, standing = g.reports(), {}
         differ("pager: numbers", list(reports), list(range(1, len(reports) + 1)), g.q)
         for r in reports.values():
