@@ -55,6 +55,10 @@ There is one new needless reopening: a late copy with the very date of its origi
 - A claim whose inherited date is listed by chance: a conclusion whose new root has an old root's date or lies in a span, or the copy of such a sighting once that is retracted.
   The root itself stays open in its own finding. To name roots would take a walk for each conclusion, which is quadratic in a chain. To drop inherited dates would reopen a bug at each import of an old log.
 
+A later attempt closed a run's inherited date only if the resolves hold the claim that gave it. That ended the case's second half, and left its first. It also reopened two bugs that nobody had seen again:
+a conclusion from an old crash whose first claim is in a joined finding, and one that was drawn after the fix from one old run. It would change what stored resolves close, too, so it was not kept.
+For the first half, a node could raise the id of a sighting that its origin dates before its last, and a span could go by ids. That was not built. It needs a mark in every resolve, does nothing for `at`, and changes which claim of a run is the copy.
+
 The store's oracle, the model of `test/counts` and the history checker were taught the rule.
 `TestHeal/tree` failed one run of four, at 1.67 times the missing bytes, with no promise broken. Its six cores were also running the linter and other tests, which is [K43](../bugs/K43-a-starved-heal-receives-too-many-bytes.md).
 Names do not compress, so we compared two more pairs on eleven cores: 1.16 and 1.25 with names, and 1.15 and 1.20 without.
