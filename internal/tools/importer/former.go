@@ -36,14 +36,14 @@ func (h *heldReports) find(ctx context.Context, node *client.Client, round []Ite
 		item.heldUnder = map[string]string{}
 		logHeld := false
 		var others []claim.FindingID // which have other reports
-		for run, subject := range item.formerSubjects {
+		for run, subject := range item.eachFormerSubject {
 			former := claim.FindingOf(claim.NormalSubject(subject), reported, "")
 			held, err := h.in(ctx, node, former)
 			switch {
 			case err != nil:
 				return err
 			case held[claim.DigestOf(run).String()]:
-				item.heldUnder[run] = subject
+				item.heldUnder[run] = cmp.Or(item.heldUnder[run], subject)
 			case item.log != "" && held[item.log]:
 				logHeld = true
 			case len(held) > 0:
@@ -64,6 +64,17 @@ func (h *heldReports) find(ctx context.Context, node *client.Client, round []Ite
 		}
 	}
 	return nil
+}
+
+// eachFormerSubject yields each run with each of its former subjects, newest first.
+func (item *Item) eachFormerSubject(yield func(run, subject string) bool) {
+	for run, subjects := range item.formerSubjects {
+		for _, subject := range subjects {
+			if !yield(run, subject) {
+				return
+			}
+		}
+	}
 }
 
 func (h *heldReports) in(ctx context.Context, node *client.Client, finding claim.FindingID) (map[string]bool, error) {

@@ -9,14 +9,14 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// wantNames checks the present name of a log's one fault, and the one that release 0.5.0 gave it if that was another.
+// wantNames checks the present name of a log's one fault, and those that earlier releases gave it if they were others, joined by " | ".
 func wantNames(t *testing.T, text, want, former string) {
 	t.Helper()
 	log, got := mustRead(t, text)
 	if !slices.Equal(got, []string{want}) {
 		t.Fatalf("%q: got %q, want %q", text, got, want)
 	}
-	if fault := log.Faults[0]; fault.FormerNames[fault.FirstReport()] != former {
+	if fault := log.Faults[0]; strings.Join(fault.FormerNames[fault.FirstReport()], " | ") != former {
 		t.Errorf("%s was %q, not %q", want, fault.FormerNames, former)
 	}
 }

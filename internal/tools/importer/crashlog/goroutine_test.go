@@ -1,6 +1,7 @@
 package crashlog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -66,4 +67,33 @@ func TestARangeBodyIsNotNamedByItsInliner(t *testing.T) {
 			t.Errorf("the builds give %q and %q", got, want)
 		}
 	}
+}
+
+// A report that an earlier release imported must keep its run, or its copy would count.
+func wantRun(t *testing.T, text, want string) {
+	t.Helper()
+	if log, _ := mustRead(t, text); fmt.Sprintf("%x", log.Faults[0].FirstReport())[:12] != want {
+		t.Errorf("the run is %x, and release 0.6.0 gave %s", log.Faults[0].FirstReport(), want)
+	}
+}
+
+func TestADeadlockInABubbleIsNamedByItsGoroutines(t *testing.T) {
+	test := running + goFrames("testing/synctest.Test /go/src/testing/synctest/synctest.go", "mill.TestPipe /w/mill_test.go") + "created by testing.(*T).Run\n"
+	stuck := func(function string) string {
+		return "\ngoroutine 9 [chan send (durable), synctest bubble 1]:\n" + goFrames(function+" /w/cache.go")
+	}
+	const blocked, remain = "panic: deadlock: all goroutines in bubble are blocked [recovered, repanicked]\n", "panic: deadlock: main bubble goroutine has exited but blocked goroutines remain\n"
+	const former = "panic mill_test.go mill.TestPipe"
+	wantNames(t, blocked+test+stuck("mill.flush"), "deadlock cache.go mill.flush / mill_test.go mill.TestPipe", former)
+	wantNames(t, remain+test+stuck("mill.next"), "deadlock cache.go mill.next / mill_test.go mill.TestPipe", former)
+	wantRun(t, blocked+test+stuck("mill.flush"), "86464d8769f3")
+}
+
+func TestGoRunsOutOfMemoryUnderOneName(t *testing.T) {
+	stack := running + goFrames("main.grow /w/row.go", goMain)
+	const want, former = "out-of-memory row.go main.grow < main.main", "runtime row.go main.grow < main.main"
+	wantNames(t, "fatal error: out of memory\n"+stack, want, "")
+	wantNames(t, "fatal error: runtime: out of memory\n"+stack, want, former)
+	wantNames(t, "fatal error: runtime: cannot allocate memory\n"+stack, want, former)
+	wantRun(t, "fatal error: runtime: out of memory\n"+stack, "0ae7bc5fdd4f")
 }

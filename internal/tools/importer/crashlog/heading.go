@@ -24,6 +24,7 @@ const (
 	stackOverflow = "stack-overflow"
 	deadlocked    = "deadlock"
 	timedOut      = "timeout"
+	outOfMemory   = "out-of-memory"
 )
 
 const (
@@ -57,6 +58,9 @@ var (
 	goPlainError = pattern.Lazy(`^(assignment to entry in nil map|close of (closed|nil) channel|send on closed channel|interface conversion|makechan: size out of range` +
 		`|panic called with nil argument|value method|test timed out|sync: (negative WaitGroup counter|WaitGroup (is reused|misuse)|inconsistent mutex state)` +
 		`|sync/atomic: (store|swap|compare and swap) of (nil|inconsistently typed) value|unaligned 64-bit atomic operation|hash of unhashable type)\b`)
+	// goBubbleDeadlock has those of testing/synctest.
+	goBubbleDeadlock = pattern.Lazy(`^deadlock: (all goroutines in bubble are blocked|main bubble goroutine has exited but blocked goroutines remain)`)
+
 	goThrow = pattern.Lazy(`^(all goroutines are asleep - deadlock!|concurrent map (writes|read and map write|iteration and map write)|stack overflow|out of memory|fault$` +
 		`|runtime: (out of memory|cannot allocate memory)|sync: (unlock|R?Unlock) of unlocked (RW)?[mM]utex|unexpected signal( during runtime execution)?|thread exhaustion` +
 		`|checkptr: [a-z ]+$|found (bad pointer in Go heap|pointer to free object)|invalid pointer found on stack|go of nil func value|no goroutines)`)
@@ -176,6 +180,8 @@ func startGoPanic(m []string) *report {
 	if message := goPlainError().FindString(strings.TrimPrefix(m[1], "runtime error: ")); message != "" {
 		r.heading, r.goKind = "Go: panic: "+message, kindOf(strings.ReplaceAll(message, ":", ""))
 		r.hangs = r.goKind == timedOut
+	} else if message := goBubbleDeadlock().FindString(m[1]); message != "" {
+		r.heading, r.laterKind, r.hangs = "Go: panic: "+message, deadlocked, true
 	}
 	return r
 }
@@ -195,6 +201,9 @@ func startGoFatal(m []string) *report {
 	if message := goThrow().FindString(plainDashes.Replace(m[1])); message != "" {
 		r := startGo(kindOf(message), "fatal error: "+message)
 		r.hangs = r.kind == deadlocked
+		if message == "runtime: out of memory" || message == "runtime: cannot allocate memory" {
+			r.laterKind = outOfMemory
+		}
 		return r
 	}
 	return startGo(goFatal, "fatal error")
@@ -214,7 +223,7 @@ var (
 		"attempting-double-free":                              "double-free",
 		"attempting-free":                                     "bad-free",
 		"requested-allocation-size":                           "allocation-size-too-big",
-		"allocator-is-out-of-memory-trying-to-allocate-bytes": "out-of-memory",
+		"allocator-is-out-of-memory-trying-to-allocate-bytes": outOfMemory,
 		"invalid-memory-address-or-nil-pointer-dereference":   "nil-dereference",
 		"all-goroutines-are-asleep---deadlock!":               deadlocked,
 		"send":                                                "send-on-closed-channel",

@@ -167,7 +167,7 @@ func (o Options) doubtTopModule(frames []frame) {
 // withoutGosCallers leaves out Go's own packages where they only call back, as encoding/json calls an UnmarshalJSON.
 func (by naming) withoutGosCallers(frames []frame) []frame {
 	top := libraryFrames(frames)
-	if first := slices.IndexFunc(frames, outsideGo); by.current() && first >= 0 {
+	if first := slices.IndexFunc(frames, outsideGo); by.after(release050) && first >= 0 {
 		top = first
 	}
 	return append(frames[:top], slices.DeleteFunc(frames[top:], func(f frame) bool { return !outsideGo(f) })...)

@@ -56,6 +56,9 @@ func (r *report) name(by naming) (n name, err error) {
 		return n, err
 	}
 	kind, history := r.exactKind(), ""
+	if by.after(release060) {
+		kind = cmp.Or(r.laterKind, kind)
+	}
 	var sides []string
 	for _, s := range r.stacksFor(by) {
 		own, _ := by.ownFrames(r.withSitesCrate(s.frames), kind)
@@ -91,7 +94,7 @@ func (r *report) name(by naming) (n name, err error) {
 			}
 		}
 		sides = append(sides, side)
-		if by.current() && !r.twoSided() {
+		if by.after(release050) && !r.twoSided() {
 			history = by.history(r.history, top)
 		}
 	}
@@ -107,17 +110,17 @@ func (r *report) name(by naming) (n name, err error) {
 		return n, errNoFrame
 	}
 	access, _, _ := strings.Cut(r.access, " ")
-	if by.current() {
+	if by.after(release050) {
 		kind = cmp.Or(r.goKind, kind) + " " + r.thrown.name(r.first())
 	}
-	if r.hangs && !by.former { // where any number of workers may wait at one place
+	if r.hangsFor(by) && by.release != release050 { // where any number of workers may wait at one place
 		sides = slices.Compact(sides)
 	}
 	n.text = strings.ToValidUTF8(strings.Join(strings.Fields(kind+" "+access+" "+strings.Join(sides, " / ")+history), " "), "?")
 	if n.text == "" {
 		return n, errNoFrame
 	}
-	if by.current() && len(n.text) > maxName {
+	if by.after(release050) && len(n.text) > maxName {
 		n.text = strings.TrimSpace(strings.ToValidUTF8(n.text[:maxName], "")) + " " + shortHash(n.text)
 	}
 	return n, nil
@@ -126,12 +129,17 @@ func (r *report) name(by naming) (n name, err error) {
 // stacksFor returns the stacks that a naming goes by.
 func (r *report) stacksFor(by naming) []stack {
 	switch {
-	case by.former && r.labelled:
+	case by.release == release050 && r.labelled:
 		return r.goroutines.firstUnlabelled()
-	case by.former && r.hangs, by.forRun && !r.hangs:
+	case by.release == release050 && r.hangsFor(by), by.forRun && !r.hangsFor(by):
 		return r.stacks
 	}
-	return r.faultsStacks()
+	return r.faultsStacks(by)
+}
+
+// hangsFor reports whether a naming knows that the report is of a deadlock or a time-out.
+func (r *report) hangsFor(by naming) bool {
+	return r.hangs && (r.laterKind == "" || by.after(release060))
 }
 
 func outsideGo(f frame) bool { return f.library != goItself }
@@ -230,7 +238,7 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 		}
 	}
 	adoptLibraries(own)
-	if by.current() {
+	if by.after(release050) {
 		by.adoptProject(own)
 	}
 	by.overrule(own)
@@ -242,7 +250,7 @@ func (by naming) ownFrames(frames []frame, kind string) (own []frame, entered bo
 	if !by.forRun && kind != stackOverflow {
 		own = by.withoutGosCallers(own)
 	}
-	if by.current() && kind != stackOverflow {
+	if by.after(release050) && kind != stackOverflow {
 		by.doubtTopModule(own)
 	}
 	if !slices.ContainsFunc(own, func(f frame) bool { return f.function != "" }) {
@@ -285,7 +293,7 @@ func (by naming) topFrames(kind string, own []frame) []frame {
 		own = by.recurring(own)
 	case stopsItself(kind):
 		helper = stopper()
-	case kind == leaked || kind == "out-of-memory" || kind == "allocation-size-too-big":
+	case kind == leaked || kind == outOfMemory || kind == "allocation-size-too-big":
 		helper = allocator()
 	}
 	helpers, own := cutHelpers(own, helper)
@@ -299,7 +307,7 @@ func (by naming) topFrames(kind string, own []frame) []frame {
 
 // leading returns the first three frames, or more while they are all in one file.
 func (by naming) leading(frames []frame) []frame {
-	if top := throughFirstFile(frames); by.current() && len(top) > namedFrames {
+	if top := throughFirstFile(frames); by.after(release050) && len(top) > namedFrames {
 		return top
 	}
 	return firstFrames(frames)

@@ -21,12 +21,22 @@ type Options struct {
 type naming struct {
 	Options
 	forRun bool
-	// former names a fault as release 0.5.0 did, so that an import can find the reports that were published then.
-	former bool
+	// release may be an earlier one, so that an import can find the reports that were published then.
+	release release
 }
 
-// current reports the naming that is published. The others are stored formats, which no new rule may change.
-func (by naming) current() bool { return !by.forRun && !by.former }
+// A release stands for the rules by which it names faults.
+type release int
+
+// The releases, newest first.
+const (
+	thisRelease release = iota
+	release060
+	release050
+)
+
+// after reports whether a naming has the rules that came after a release. Runs and former names are stored formats, which no new rule may change.
+func (by naming) after(former release) bool { return !by.forRun && by.release < former }
 
 // owner returns the longest of the user's patterns that fits a frame, and whether it says that the frame is a library's.
 func (o Options) owner(f frame) (pattern string, library bool) {

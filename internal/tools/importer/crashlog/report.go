@@ -42,6 +42,9 @@ type report struct {
 	indirect bool   // a leak that is reached from another
 	err      error  // why it cannot be read
 
+	// laterKind replaces kind in names after release 0.6.0.
+	laterKind string
+
 	// values is text whose numbers tell one run from another: process ids, addresses and sizes.
 	values string
 	// pid is that of the process, if one can report this kind of fault twice. fatal says that it ended here.
@@ -167,7 +170,7 @@ func (r *report) text(*frameCache) string {
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	stacks := r.faultsStacks()
+	stacks := r.faultsStacks(naming{})
 	for _, s := range slices.Concat(stacks[:min(len(stacks), maxStacks)], r.history) {
 		s.frames = withoutStartUp(s.frames)
 		if s.title != "" {

@@ -98,7 +98,7 @@ func (by naming) spell(own []frame, at []int, recursion bool) {
 			f.function, f.bare = f.closure, true
 			continue
 		}
-		keepsNamespace := by.current() && !recursion && by.inOtherNamespace(*f, own[i+1:])
+		keepsNamespace := by.after(release050) && !recursion && by.inOtherNamespace(*f, own[i+1:])
 		if !keepsNamespace {
 			f.function = f.sharedName(caller, direct)
 		}
@@ -118,7 +118,7 @@ func (by naming) spell(own []frame, at []int, recursion bool) {
 		f.bare = !strings.Contains(f.function, "::")
 	}
 	for i, f := range own {
-		if by.current() && f.class != "" {
+		if by.after(release050) && f.class != "" {
 			own[i].function = f.class + "::" + f.function
 		}
 	}
