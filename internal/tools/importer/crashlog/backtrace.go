@@ -33,8 +33,8 @@ func (r *report) takeRust(line string, cache *frameCache) bool {
 		return r.inStack
 	}
 	if !r.inStack {
-		if r.taken == 1 { // the message
-			r.relay = max(r.relay, relayOf(line))
+		if r.taken == 1 {
+			r.takeRustMessage(line)
 		}
 		if prefix, ok := strings.CutSuffix(line, "stack backtrace:"); ok {
 			r.lead = len(strings.Fields(prefix))

@@ -113,3 +113,24 @@ func TestAnIncludedFileOfAnyNameIsARustFramesSource(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterPanicIsLeftOutOnlyIfItFollowsFromTheFirst(t *testing.T) {
+	const core = "library/core/src/panicking.rs:218:5"
+	panicIn := func(function, site, message string) string {
+		return "thread 'main' panicked at " + site + ":\n" + message + "\nstack backtrace:\n 0: m::" + function + "\n at ./m.rs:3:5\n 1: m::main\n at ./m.rs:9:1\nnote: Some details are omitted\n"
+	}
+	for _, c := range []struct {
+		site, message string
+		faults        int
+	}{
+		{"m.rs:3:5", "not implemented: Any", 2},
+		{"m.rs:3:5", "called `Result::unwrap()` on an `Err` value: Any { .. }", 1},
+		{core, "unsafe precondition(s) violated: slice::get_unchecked requires that the index is within the slice", 2},
+		{core, "panic in a function that cannot unwind", 1},
+		{core, "panic in a destructor during cleanup", 1},
+	} {
+		if _, got := mustRead(t, panicIn("first", "m.rs:3:5", "empty")+panicIn("second", c.site, c.message)); len(got) != c.faults || strings.Contains(got[len(got)-1], "refused") {
+			t.Errorf("%q: got %q, want %d faults", c.message, got, c.faults)
+		}
+	}
+}

@@ -210,7 +210,9 @@ func startGoFatal(m []string) *report {
 }
 
 func startRustPanic(m []string) *report {
-	return &report{syntax: rustSyntax, kind: panicked, heading: strings.TrimSuffix("Rust: panicked at "+m[2], " at "), site: m[2], values: m[1], relay: relayOf(m[0])}
+	r := &report{syntax: rustSyntax, kind: panicked, heading: strings.TrimSuffix("Rust: panicked at "+m[2], " at "), site: m[2], values: m[1]}
+	r.takeRustMessage(m[0])
+	return r
 }
 
 var (

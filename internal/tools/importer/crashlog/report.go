@@ -95,6 +95,7 @@ type report struct {
 	recovered   bool  // Go's heading says that another panic follows
 	hangs       bool  // in Go, it is a deadlock or a time-out, in which the first goroutine may only wait for others
 	labelled    bool  // in Go, the first goroutine has a profiler's labels
+	aftermath   bool  // in Rust, its message says that an earlier panic could not unwind
 	relay       relay // in Rust, whether it only passes on another thread's panic
 }
 
@@ -140,8 +141,8 @@ func (r *report) absorb(next *report) bool {
 		r.values, r.exitSeen = r.values+" "+next.values, next.message == ""
 		return true
 	}
-	if r.syntax == rustSyntax && next.syntax == rustSyntax && strings.Contains(next.site, "core/src/panicking.rs") {
-		r.unwound = true // "panic in a function that cannot unwind"
+	if r.syntax == rustSyntax && next.syntax == rustSyntax && next.endsUnwinding() {
+		r.unwound = true
 		return true
 	}
 	if next.syntax != sanitizerSyntax || next.err != nil || !slices.Contains([]string{aborted, deadlySignal, exited, "ILL", "TRAP"}, next.kind) {
