@@ -40,6 +40,7 @@ func (r *report) takeGo(line string, cache *frameCache) bool {
 	switch {
 	case r.tentative:
 		r.ended = r.taken > goPatience
+		r.signal.take(line)
 		r.takeQuoted(line, cache)
 	case r.takeTitle(line):
 		r.function = frame{}

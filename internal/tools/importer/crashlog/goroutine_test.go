@@ -97,3 +97,24 @@ func TestGoRunsOutOfMemoryUnderOneName(t *testing.T) {
 	wantNames(t, "fatal error: runtime: cannot allocate memory\n"+stack, want, former)
 	wantRun(t, "fatal error: runtime: out of memory\n"+stack, "0ae7bc5fdd4f")
 }
+
+func TestACrashBeneathCgoIsNamedByItsAddress(t *testing.T) {
+	const said, former = "\nsignal arrived during cgo execution\n", "SEGV png.go main.Decode < main.main"
+	stack := "\ngoroutine 1 [syscall]:\n" + goFrames("runtime.cgocall /go/src/runtime/cgocall.go", "main.Decode /w/png.go", goMain)
+	for _, pc := range []string{"0x47e2a1", "0x47e2c8"} {
+		text := "SIGSEGV: segmentation violation\nPC=" + pc + " m=0 sigcode=1 addr=0x4" + said + stack
+		wantNames(t, text, "SEGV png.go cgo+"+pc+" < main.Decode < main.main", former)
+		if log, _ := mustRead(t, text); len(log.Warnings) != 1 {
+			t.Errorf("it warned %q", log.Warnings)
+		}
+		older := "fatal error: unexpected signal during runtime execution\n[signal SIGSEGV: segmentation violation code=0x1 addr=0x4 pc=" + pc + "]\n" + stack
+		if _, got := mustRead(t, older); !strings.Contains(got[0], pc) {
+			t.Errorf("as older releases of Go print it, got %q", got)
+		}
+	}
+	if _, got := mustRead(t, "SIGABRT: abort\nPC=0x7f10 m=0 sigcode=0"+said+stack); got[0] != "refused: "+errAbortInC.Error() {
+		t.Errorf("an abort gave %q", got)
+	}
+	inGo := anyPanic + "[signal SIGSEGV: segmentation violation code=0x1 addr=0x4 pc=0x47e2a1]\n" + running + goFrames(goMain)
+	wantNames(t, inGo, "panic main.go main.main", "")
+}

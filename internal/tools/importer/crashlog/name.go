@@ -29,6 +29,7 @@ type name struct {
 	text      string
 	addresses string // of the frames in text
 	byOffset  bool   // the top frame has no symbol
+	inC       string // what stands for the top frame, if that is beneath cgo
 }
 
 var (
@@ -58,6 +59,9 @@ func (r *report) name(by naming) (n name, err error) {
 	kind, history := r.exactKind(), ""
 	if by.after(release060) {
 		kind = cmp.Or(r.laterKind, kind)
+		if n.inC, err = r.frameInC(); err != nil {
+			return n, err
+		}
 	}
 	var sides []string
 	for _, s := range r.stacksFor(by) {
@@ -75,6 +79,9 @@ func (r *report) name(by naming) (n name, err error) {
 		functions := functionsOf(top)
 		if by.forRun {
 			functions = runFunctions(top)
+		}
+		if n.inC != "" {
+			functions = slices.Insert(functions, 0, n.inC)
 		}
 		for _, f := range top {
 			n.addresses += " " + f.address

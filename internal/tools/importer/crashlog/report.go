@@ -62,6 +62,7 @@ type report struct {
 	history []stack
 	// goroutines has all of them, if the report hangs or is labelled.
 	goroutines goroutines
+	signal     signalSite
 	// thrown is the C++ exception that led to an abort.
 	thrown exception
 	// quoted has the stack in a Go panic's message, if that lacks its first line.
