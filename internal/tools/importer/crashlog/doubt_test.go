@@ -2,6 +2,7 @@ package crashlog
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -237,5 +238,27 @@ func TestAnIndirectLeakIsImportedOrNamed(t *testing.T) {
 	}
 	if len(log.Warnings) != 1 || !strings.Contains(log.Warnings[0], "indirect leak") {
 		t.Errorf("it warned %q", log.Warnings)
+	}
+}
+
+func TestALogThatEndsBeforeItSaysWhoFreedMeetsNoOtherRun(t *testing.T) {
+	for _, name := range []string{"gcc-thread", "clang-twice"} {
+		text := saved(t, name)
+		whole, _ := mustRead(t, text)
+		freed := strings.Index(text, "freed by thread")
+		for _, end := range []int{freed, freed + strings.Index(text[freed:], "#1")} {
+			another := regexp.MustCompile(`==[0-9]+==`).ReplaceAllString(text[:end], "==7==")
+			log, got := mustRead(t, text[:end])
+			if _, other := mustRead(t, another); got[0] == other[0] || len(log.Warnings) != 1 {
+				t.Errorf("%s: two runs gave %q and %q, and warned %q", name, got, other, log.Warnings)
+			}
+			if log.Faults[0].FirstReport() != whole.Faults[0].FirstReport() {
+				t.Errorf("%s: a cut copy has another run", name)
+			}
+		}
+	}
+	const cutLeak = "==7==ERROR: LeakSanitizer: detected memory leaks\nDirect leak of 8 byte(s) in 1 object(s) allocated from:\n#0 0x1 in list a.c:3\n"
+	if log, _ := mustRead(t, cutLeak); len(log.Warnings) != 1 {
+		t.Errorf("a leak that is cut short warned %q", log.Warnings)
 	}
 }

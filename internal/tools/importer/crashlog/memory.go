@@ -81,6 +81,19 @@ func (by naming) history(stacks []stack, top []frame) string {
 	return ""
 }
 
+// lostFreeing reports a misuse of freed memory whose log ends, or is mixed with another, before it has said who freed that.
+func (r *report) lostFreeing() bool {
+	ofFreed := r.kind == "heap-use-after-free" || r.kind == "double-free"
+	if !ofFreed || r.memory.ended {
+		return false
+	}
+	at := slices.IndexFunc(r.history, func(s stack) bool { return strings.HasPrefix(s.title, "freed ") })
+	if at < 0 {
+		return true
+	}
+	return at == len(r.history)-1 && !(naming{}).settled(r.history[at].frames)
+}
+
 // withoutStartUp leaves out the frames beneath the program's outermost own one, such as a fuzzer's loop and the C library's start.
 func withoutStartUp(frames []frame) []frame {
 	end := len(frames)

@@ -37,7 +37,7 @@ previously allocated by thread T0
 		t.Errorf("with no-break spaces the text is:\n%s", pasted.Text)
 	}
 	start, _, _ := strings.Cut(string(whole), "\n\n")
-	if cut := faultOf(start); cut.Name != fault.Name || !slices.Contains(fault.Runs, cut.FirstReport()) {
-		t.Error("the later stacks changed its name or its run")
+	if cut := faultOf(start); !slices.Contains(cut.FormerNames[cut.FirstReport()], fault.Name) || !slices.Contains(fault.Runs, cut.FirstReport()) {
+		t.Error("a copy without the later stacks would not be sent to the whole log's finding, under its run")
 	}
 }

@@ -116,6 +116,9 @@ func (r *report) name(by naming) (n name, err error) {
 	default:
 		return n, errNoFrame
 	}
+	if by.after(release060) && r.lostFreeing() { // so only its copies may meet it
+		history = ", freed in " + shortHash(r.numbers(n))
+	}
 	access, _, _ := strings.Cut(r.access, " ")
 	if by.after(release050) {
 		kind = cmp.Or(r.goKind, kind) + " " + r.thrown.name(r.first())
@@ -282,8 +285,10 @@ func (by naming) settled(frames []frame) bool {
 
 // cutShort reports whether the report may have lost a part of its name.
 func (r *report) cutShort() bool {
-	return !r.ended && r.kind != leaked && len(r.stacks) > 0 && !(naming{}).settled(r.frames()) ||
-		r.twoSided() && len(r.stacks) == 1
+	open := !r.ended && (r.kind != leaked || r.endsLog) // the next leak ends one
+	inStack := open && len(r.stacks) > 0 && !(naming{}).settled(r.frames())
+	lostSide := r.twoSided() && len(r.stacks) == 1
+	return inStack || lostSide || r.lostFreeing()
 }
 
 var (

@@ -85,6 +85,7 @@ type report struct {
 	interrupts  bool  // it started inside the stack of another report
 	inStack     bool  // frames now belong to the last of stacks
 	ended       bool  // no more frames belong to it
+	endsLog     bool  // no report follows it
 	exitSeen    bool  // the abort that followed it has been absorbed
 	unwound     bool  // it is a panic that led to another, so the abort's stack is not its own
 	afterFrame  bool  // the line before was a frame

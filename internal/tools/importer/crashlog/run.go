@@ -16,12 +16,16 @@ var number = pattern.Lazy(`0x[0-9a-fA-F]+|[0-9]+`)
 // UBSan without a stack may print no process id or address at all. Then only the program's
 // last line before the report can tell two runs apart.
 func (r *report) run(name name) Run {
-	numbers := number().FindAllString(r.values+" "+r.access+" "+name.addresses, -1)
-	text := name.text + "\n" + strings.Join(numbers, " ")
+	text := name.text + "\n" + r.numbers(name)
 	if !strings.Contains(text, "0x") {
 		text += "\n" + r.before
 	}
 	return sha256.Sum256([]byte(text))
+}
+
+// numbers returns those in the lines that gave a name.
+func (r *report) numbers(name name) string {
+	return strings.Join(number().FindAllString(r.values+" "+r.access+" "+name.addresses, -1), " ")
 }
 
 // randomAddress gives the megabyte of an address at which Linux has loaded code. unrandomised matches those that it takes if it draws no lots.

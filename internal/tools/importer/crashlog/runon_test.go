@@ -38,11 +38,11 @@ func TestOutputThatRunsIntoALineIsNotPublished(t *testing.T) {
 func TestWhatOnlyLooksLikeOutputIsKept(t *testing.T) {
 	const asan = "==1==ERROR: AddressSanitizer: "
 	for text, want := range map[string]string{
-		asan + "SEGV on 0x0\n#0 0x1 in main /run.08:41:11/a.cc:80/x.c:3\n":            "SEGV x.c main",
-		asan + "SEGV on 0x0\n#0 0x1 in main /src/x.c token=plum\n":                    "SEGV x.c main",
-		asan + "bad parameters to __sanitizer_annotate:\n#0 0x1 in main x.c:3\n":      "bad-parameters-to-__sanitizer_annotate x.c main",
-		asan + "heap-use-after-free on something new (pid=7)\n#0 0x1 in main x.c:3\n": "heap-use-after-free x.c main",
-		nilPanic + strings.Replace(goStack, "main.col", "type:.eq.main.key", 1):       "nil-dereference main.go .eq.main.key < main.main",
+		asan + "SEGV on 0x0\n#0 0x1 in main /run.08:41:11/a.cc:80/x.c:3\n":                        "SEGV x.c main",
+		asan + "SEGV on 0x0\n#0 0x1 in main /src/x.c token=plum\n":                                "SEGV x.c main",
+		asan + "bad parameters to __sanitizer_annotate:\n#0 0x1 in main x.c:3\n":                  "bad-parameters-to-__sanitizer_annotate x.c main",
+		asan + "heap-use-after-free on something new (pid=7)\n#0 0x1 in main x.c:3\nSUMMARY: x\n": "heap-use-after-free x.c main",
+		nilPanic + strings.Replace(goStack, "main.col", "type:.eq.main.key", 1):                   "nil-dereference main.go .eq.main.key < main.main",
 	} {
 		if _, got := mustRead(t, text); got[0] != want {
 			t.Errorf("got %q, want %q", got, want)
