@@ -29,6 +29,8 @@ type Store interface {
 type Page struct {
 	Blocks []claim.Block
 	Next   uint32
+	// Process is that of the node which gave it. Places mean nothing to another, since each start gives them out anew.
+	Process uint64
 }
 
 // Table has a node's open requests.
@@ -57,7 +59,7 @@ func (t *Table) Read(name string, from uint32, done func(Page, error)) {
 		var own *wire.Reclaimed
 		var err error
 		t.links.Work(func() { own, err = t.scan(from) }, func() {
-			page, _ := pageOf(own) // it was packed here
+			page, _ := pageOf(own, t.links.Process()) // it was packed here
 			done(page, err)
 		})
 	case r.RankOf(node) == r.Len():
@@ -76,9 +78,9 @@ func (t *Table) scan(from uint32) (_ *wire.Reclaimed, err error) {
 	return page, err
 }
 
-func pageOf(msg *wire.Reclaimed) (Page, error) {
+func pageOf(msg *wire.Reclaimed, process uint64) (Page, error) {
 	blocks, err := slices.Clone(msg.Blocks).Unpack(nil) // the frame's buffer is the reader's
-	return Page{blocks, msg.Next}, err
+	return Page{blocks, msg.Next, process}, err
 }
 
 // Advance takes each request's next step.
@@ -124,7 +126,7 @@ func (t *Table) Take(l *links.Link, msg *wire.Reclaimed) bool {
 	if i < 0 {
 		return false
 	}
-	t.requests[i].done(pageOf(msg))
+	t.requests[i].done(pageOf(msg, l.Hello().Process))
 	t.requests = slices.Delete(t.requests, i, i+1)
 	t.links.Drop(l, "the visit is over")
 	return true

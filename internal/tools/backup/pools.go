@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -56,19 +57,36 @@ func (r *run) addPools(ctx context.Context, s *snapshot) error {
 	return err
 }
 
-var errUnread = errors.New("the node's pool cannot be read")
+var (
+	errUnread    = errors.New("the node's pool cannot be read")
+	errRestarted = fmt.Errorf("%w: it has restarted between two pages", errUnread)
+)
 
 func (r *run) readPool(ctx context.Context, member client.Member) (files []hash, ids []claim.ID, err error) {
 	if member.Health == client.Silent {
 		return nil, nil, errUnread
 	}
+	for range mostTries {
+		if files, ids, err = r.readPages(ctx, member.Name); !errors.Is(err, errRestarted) {
+			break
+		}
+	}
+	return files, ids, err
+}
+
+// readPages goes once through a node's pool.
+func (r *run) readPages(ctx context.Context, node string) (files []hash, ids []claim.ID, err error) {
+	var process string
 	for from, more := uint32(0), true; more; more = from != 0 {
-		page, err := r.node.PoolPage(ctx, member.Name, from)
+		page, err := r.node.PoolPage(ctx, node, from)
 		if page.Unread != "" || client.StatusCode(err) == http.StatusNotFound { // as from release 0.5.0
 			return nil, nil, errUnread
 		} else if err != nil {
 			return nil, nil, err
+		} else if from != 0 && page.Process != process {
+			return nil, nil, errRestarted
 		}
+		process = page.Process
 		blocks := make([]claim.Block, len(page.Blocks))
 		for i, b := range page.Blocks {
 			_, id, err := claim.DecodeInPlace(b.Payload)
