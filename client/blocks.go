@@ -75,7 +75,11 @@ func (c *Client) Export(ctx context.Context, w io.Writer) error {
 // answer for every line once all are sent. It is not retried, because it
 // consumes blocks; importing the same blocks again is harmless.
 func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportResult) error) error {
-	req, err := c.request(ctx, http.MethodPost, "/v1/blocks", nil, io.NopCloser(blocks))
+	return c.importBlocks(ctx, nil, blocks, each)
+}
+
+func (c *Client) importBlocks(ctx context.Context, query params, blocks io.Reader, each func(ImportResult) error) error {
+	req, err := c.request(ctx, http.MethodPost, "/v1/blocks", query, io.NopCloser(blocks))
 	if err != nil {
 		return err
 	}
@@ -99,13 +103,22 @@ func (c *Client) Import(ctx context.Context, blocks io.Reader, each func(ImportR
 }
 
 // ImportPiece is Import for blocks that are held in memory. So it is retried, and sent in parts if it is too large for a proxy.
-func (c *Client) ImportPiece(ctx context.Context, blocks []byte) (results []ImportResult, err error) {
+func (c *Client) ImportPiece(ctx context.Context, blocks []byte) ([]ImportResult, error) {
+	return c.importPiece(ctx, nil, blocks)
+}
+
+// ImportToAnyPool is ImportPiece, but pending claims for which the node has no room go to other nodes. It needs the operator's token.
+func (c *Client) ImportToAnyPool(ctx context.Context, blocks []byte) ([]ImportResult, error) {
+	return c.importPiece(ctx, params{}.flag("any_pool", true), blocks)
+}
+
+func (c *Client) importPiece(ctx context.Context, query params, blocks []byte) (results []ImportResult, err error) {
 	sent := 0
 	err = inHalves(slices.Collect(bytes.Lines(blocks)), func(lines [][]byte) error {
 		answered, part := len(results), bytes.Join(lines, nil)
 		err := c.retry(ctx, func(c *Client) error {
 			results = results[:answered]
-			return c.Import(ctx, bytes.NewReader(part), func(result ImportResult) error {
+			return c.importBlocks(ctx, query, bytes.NewReader(part), func(result ImportResult) error {
 				result.Line += sent
 				results = append(results, result)
 				return nil

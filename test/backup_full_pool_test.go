@@ -3,6 +3,7 @@
 package test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,4 +44,32 @@ func TestARestoreIntoAPoolThatIsTooSmallNamesTheRemedy(t *testing.T) {
 	startWithPool("100_000_000")
 	l.MustRun(a.Client, "restore", folder, "--dir", l.NodeDir(0))
 	same(t, "the pending claims", l.Status(0).Pending, pending)
+}
+
+func TestARestoreGivesOtherNodesThePendingClaimsThatItsOwnHasNoRoomFor(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	awaitWhole(l)
+	folder := filepath.Join(l.Dir, "backups")
+	agentOf(t, l, 0, 0).observeMany("accepted", 3)
+	pending := 0
+	for node := range l.Nodes {
+		pending += len(agentOf(t, l, node, 0).waitFor(inventedID(1+node), 15))
+	}
+	l.MustRun(l.Nodes[0].As(0), "backup", folder)
+	l.Stop(l.All()...)
+	for node := range l.Nodes {
+		l.Wipe(node)
+		path := filepath.Join(l.NodeDir(node), "settings.toml")
+		settings, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, append([]byte("pending_bytes = 1_000_000\n"), settings...), 0o600)) // for 33 of the 45
+	}
+	l.Start(l.All()...)
+	l.Await("listening", listening, l.All()...)
+	l.MustRun(l.Nodes[0].As(0), "restore", folder, "--dir", l.NodeDir(0))
+	awaitClaims(l, 3)
+	var added struct{ Pending int }
+	must(t, json.Unmarshal(l.MustRun(l.Nodes[0].As(0), "backup", filepath.Join(l.Dir, "after"), "--json"), &added))
+	same(t, "the pending claims in all pools", added.Pending, pending)
 }

@@ -133,7 +133,7 @@ func (b *backups) restore(latest bool) error {
 	}
 	if r.Whole && r.RefusedPending+int64(r.LostPages) > 0 {
 		return fmt.Errorf("every accepted claim is restored, but not every pending one: %d refused, and %s of them damaged.\n"+
-			"The pools of all nodes go into this node's. If that is full, raise its pending_bytes, restart it and restore again, or try --latest", r.RefusedPending, terminal.Plural(r.LostPages, "file"))
+			"What this node has no room for goes to the others, given --dir. If all are full, raise its pending_bytes, restart it and restore again, or try --latest", r.RefusedPending, terminal.Plural(r.LostPages, "file"))
 	} else if r.Whole {
 		return nil
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"time"
 
+	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/manifest"
 	"tallowreach.example/echomem/internal/mesh/backupruns"
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
 	"tallowreach.example/echomem/internal/mesh/pools"
+	"tallowreach.example/echomem/internal/mesh/wire"
 	"tallowreach.example/echomem/internal/pause"
 )
 
@@ -59,21 +61,32 @@ func (m *Mesh) ServeBackup(ctx context.Context, run manifest.BackupRun) {
 
 // ReadPool is pools.Read.
 func (m *Mesh) ReadPool(ctx context.Context, node string, from uint32) (pools.Page, error) {
-	var page pools.Page
+	return askPools(ctx, m, func(t *pools.Table, done func(pools.Page, error)) { t.Read(node, from, done) })
+}
+
+// GiveToPool is pools.Give.
+func (m *Mesh) GiveToPool(ctx context.Context, node string, ids []claim.ID, blocks []claim.Block) ([]wire.Holding, error) {
+	return askPools(ctx, m, func(t *pools.Table, done func([]wire.Holding, error)) {
+		t.Give(node, ids, blocks, m.machine.Cut(), done)
+	})
+}
+
+func askPools[T any](ctx context.Context, m *Mesh, ask func(t *pools.Table, done func(T, error))) (none T, _ error) {
+	var answer T
 	ended := make(chan error, 1)
 	m.input(func(now time.Duration) {
-		m.machine.Pools(now).Read(node, from, func(got pools.Page, err error) {
-			page = got
+		ask(m.machine.Pools(now), func(got T, err error) {
+			answer = got
 			ended <- err
 		})
 	})
 	select {
 	case err := <-ended:
-		return page, err
+		return answer, err
 	case <-ctx.Done():
-		return pools.Page{}, ctx.Err()
+		return none, ctx.Err()
 	case <-m.ctx.Done():
-		return pools.Page{}, m.ctx.Err()
+		return none, m.ctx.Err()
 	}
 }
 

@@ -18,7 +18,7 @@ A pending claim is acknowledged, and no backup had it. It waits on two nodes onl
 The run asks its node for one page after another, from eight nodes at a time. That node dials a visit for each page. A page is one file, named by its hash, so a pool that has not changed takes no more room.
 Pools are read before the accepted claims are fixed, or a claim that was released between the two would be in neither. A node that cannot be read keeps the pages of the last snapshot, so no forget takes them while it is away.
 
-A restore imports them last, the newest snapshot's first. One node's pool may be too small for those of a whole lab, so a refusal fails the command, but keeps no lab from answering.
+A restore imports them last, the newest snapshot's first. What its node's pool has no room for [goes to other nodes](../bugs/8553-a-restore-put-every-pool-into-one.md). A refusal by all fails the command, but keeps no lab from answering.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 // Package pools reads any node's pending claims for a backup, and serves such reads. A pending claim is on two nodes only.
 // Each page takes a visit, on which a Reclaim asks for all of a pool, whoever signed its claims.
+// For a restore it asks any node to adopt a page, on a copy link.
 package pools
 
 import (
@@ -11,6 +12,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/copies/peers"
 	"tallowreach.example/echomem/internal/mesh/links"
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/internal/retention"
 	"tallowreach.example/echomem/internal/store"
 )
 
@@ -41,9 +43,11 @@ type Table struct {
 }
 
 type request struct {
-	link  *links.Link
-	from  uint32
-	done  func(Page, error)
+	link     *links.Link
+	question wire.Message
+	// It ends with take, if that reports that the answer fits, or else with fail.
+	take  func(*links.Link, wire.Message) bool
+	fail  func(error)
 	until time.Duration
 	sent  bool
 }
@@ -53,20 +57,53 @@ func New(t *links.Table, s Store) *Table { return &Table{links: t, store: s} }
 
 // Read calls done with a page of a node's pool, which may be this node's own.
 func (t *Table) Read(name string, from uint32, done func(Page, error)) {
-	r := t.links.Roster()
-	switch node, _ := r.View.Node(name); {
-	case name == r.Self.Name:
+	if name == t.links.Roster().Self.Name {
 		var own *wire.Reclaimed
 		var err error
 		t.links.Work(func() { own, err = t.scan(from) }, func() {
 			page, _ := pageOf(own, t.links.Process()) // it was packed here
 			done(page, err)
 		})
-	case r.RankOf(node) == r.Len():
-		done(Page{}, errors.New("it is not on the roster"))
-	default:
-		t.requests = append(t.requests, &request{link: t.links.Dial(node, wire.Visit), from: from, done: done, until: t.links.After(patience)})
+		return
 	}
+	t.ask(name, wire.Visit, &wire.Reclaim{From: from}, func(l *links.Link, answer wire.Message) bool {
+		msg, fits := answer.(*wire.Reclaimed)
+		if fits {
+			done(pageOf(msg, l.Hello().Process))
+		}
+		return fits
+	}, func(err error) { done(Page{}, err) })
+}
+
+// Give has another node keep some verified claims as if they had been published there, so that it finds their second copies.
+// It calls done with how that node holds each, once they are flushed. cut is this node's own.
+func (t *Table) Give(name string, ids []claim.ID, blocks []claim.Block, cut retention.Cut, done func([]wire.Holding, error)) {
+	confirm := &wire.Confirm{Adopt: true, Cut: cut, IDs: ids, Blocks: wire.Pack(nil, blocks)}
+	for i := range ids {
+		confirm.Pending = append(confirm.Pending, uint16(i))
+	}
+	t.ask(name, wire.Copy, confirm, func(_ *links.Link, answer wire.Message) bool {
+		msg, fits := answer.(*wire.Confirmed)
+		switch {
+		case !fits || len(msg.Held) != len(ids):
+			return false
+		case msg.Leaving:
+			done(nil, errors.New("its disk may be about to go"))
+		default:
+			done(msg.Held, nil)
+		}
+		return true
+	}, func(err error) { done(nil, err) })
+}
+
+func (t *Table) ask(name string, purpose wire.Purpose, question wire.Message, take func(*links.Link, wire.Message) bool, fail func(error)) {
+	r := t.links.Roster()
+	node, _ := r.View.Node(name)
+	if r.RankOf(node) == r.Len() {
+		fail(errors.New("it is not on the roster"))
+		return
+	}
+	t.requests = append(t.requests, &request{link: t.links.Dial(node, purpose), question: question, take: take, fail: fail, until: t.links.After(patience)})
 }
 
 func (t *Table) scan(from uint32) (_ *wire.Reclaimed, err error) {
@@ -94,10 +131,10 @@ func (t *Table) Advance() {
 			t.links.Drop(l, "it is yet to be upgraded")
 		case l.Open() && !r.sent:
 			r.sent = true
-			t.links.Send(l, &wire.Reclaim{From: r.from}, nil)
+			t.links.Send(l, r.question, nil)
 		}
 		if r.link.Closed() {
-			r.done(Page{}, errors.New(r.link.Cause()))
+			r.fail(errors.New(r.link.Cause()))
 		}
 		return r.link.Closed()
 	})
@@ -121,12 +158,11 @@ func (t *Table) Serve(l *links.Link, msg *wire.Reclaim) bool {
 }
 
 // Take takes the answer, and reports whether it was asked for.
-func (t *Table) Take(l *links.Link, msg *wire.Reclaimed) bool {
+func (t *Table) Take(l *links.Link, answer wire.Message) bool {
 	i := slices.IndexFunc(t.requests, func(r *request) bool { return r.link == l && r.sent })
-	if i < 0 {
+	if i < 0 || !t.requests[i].take(l, answer) {
 		return false
 	}
-	t.requests[i].done(pageOf(msg, l.Hello().Process))
 	t.requests = slices.Delete(t.requests, i, i+1)
 	t.links.Drop(l, "the visit is over")
 	return true

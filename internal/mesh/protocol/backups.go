@@ -7,6 +7,7 @@ import (
 	"tallowreach.example/echomem/internal/mesh/bookmarks"
 	"tallowreach.example/echomem/internal/mesh/holds"
 	"tallowreach.example/echomem/internal/mesh/pools"
+	"tallowreach.example/echomem/internal/retention"
 )
 
 // Bookmarks begins an input to that part.
@@ -41,6 +42,9 @@ func (m *Machine) Pools(now time.Duration) *pools.Table {
 	m.observe(now)
 	return m.pools
 }
+
+// Cut is Own of package cuts.
+func (m *Machine) Cut() retention.Cut { return m.cuts.Own() }
 
 // Holds begins an input to that part.
 func (m *Machine) Holds(now time.Duration) *holds.Table {

@@ -63,7 +63,7 @@ func (s *blockSender) flush(ctx context.Context) error {
 	if err := s.before(lacking[0].Clock(), lacking[len(lacking)-1].Clock()); err != nil {
 		return err
 	}
-	results, err := s.node.ImportPiece(ctx, lines)
+	results, err := s.send(ctx, lines)
 	if err != nil {
 		return fmt.Errorf("stopped after %d claims (sending them again is safe): %w", s.answered(), err)
 	}
@@ -79,6 +79,20 @@ func (s *blockSender) flush(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// send turns to the pools of other nodes only once this node's is full, since that needs the operator's token and a node that knows how.
+func (s *blockSender) send(ctx context.Context, lines []byte) ([]client.ImportResult, error) {
+	results, err := s.node.ImportPiece(ctx, lines)
+	foundFull := func(r client.ImportResult) bool { return r.Error != nil && r.Error.Type == client.ProblemPoolFull }
+	if err != nil || !slices.ContainsFunc(results, foundFull) {
+		return results, err
+	}
+	again, err := s.node.ImportToAnyPool(ctx, lines)
+	if kind := client.TypeOf(err); kind == client.ProblemInvalid || kind == client.ProblemNotOperator {
+		return results, nil
+	}
+	return again, err
 }
 
 func (s *blockSender) answered() int64 { return s.held + s.accepted + s.pending + s.refused }

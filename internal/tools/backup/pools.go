@@ -135,7 +135,7 @@ func (f *Folder) readPage(file string) (blocks map[claim.ID]claim.Block, err err
 	})
 }
 
-// addPending restores the pools, the newest snapshot's first in case the node has no room for all. Their claims arrive as if they
+// addPending restores the pools, the newest snapshot's first in case the lab has no room for all. Their claims arrive as if they
 // were being published, so they need no hold, and one that is lost keeps no lab waiting.
 func (r *folderRestore) addPending(ctx context.Context) error {
 	sender := &blockSender{uploader: r.uploader, before: func(uint64, uint64) error { return nil }, onRefusal: r.OnRefusal}
