@@ -32,7 +32,7 @@ func newVoidCommand() *cobra.Command {
 			"It covers what is dated in the span. Run on the agent's own node, it also covers what\n" +
 			"the agent published in the span under another date. If the span has yet to end, that node\n" +
 			"refuses such claims until then. If any may be left, it says why, and exits with 1.\n\n" +
-			"--after goes by the order in which the agent's node took claims, and needs no clock.",
+			"--after goes by the order in which the agent's node took claims, so run it there.",
 		Example: "  echomem void agent fuzz-2 --since 2031-03-04T09:00:00Z --until 2h --dry-run",
 		Args:    arguments(1, 1),
 	}

@@ -1,13 +1,13 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/identity"
-	"tallowreach.example/echomem/internal/mesh/health"
 	"tallowreach.example/echomem/internal/query"
 )
 
@@ -32,24 +32,21 @@ func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ e
 	if err != nil {
 		return none, err
 	}
-	agent, known := view.Agent(params.Agent)
-	if !known {
+	if _, known := view.Agent(params.Agent); !known {
 		return none, notEnrolled("agent", params.Agent)
 	}
-	mayLack := j.peers.Doubted || s.lacksShown() // before the search, during which the rest may come
-	found, err := s.findMisdated(j, params, spans)
+	search, err := s.planVoid(params, spans)
 	if err != nil {
 		return none, err
 	}
-	shown := client.Misdated{Uncovered: found.Uncovered, UncoveredIDs: idStrings(found.UncoveredIDs)}
+	unsearched := s.unsearchedHomes(j, &search) // first, so that whatever comes meanwhile is found
+	found, err := search.run(j)
+	if err != nil {
+		return none, err
+	}
+	shown := client.Misdated{Uncovered: found.Uncovered, UncoveredIDs: idStrings(found.UncoveredIDs), Doubts: unsearched}
 	for _, doubt := range found.Doubts {
 		shown.Doubts = append(shown.Doubts, doubts[doubt])
-	}
-	if mayLack {
-		shown.Doubts = append(shown.Doubts, "this node may lack some of its agents' claims, so run this again once it has caught up")
-	}
-	if node, listed := s.Mesh.Health()[agent.Node]; listed && node.State == health.Silent {
-		shown.Doubts = append(shown.Doubts, fmt.Sprintf("the agent's node, %s, is away, and may hold more, so run this there once it is back", agent.Node))
 	}
 	if len(found.Named) > 0 && view.Level() < identity.NamedVoidLevel {
 		shown.Uncovered, found.Named = shown.Uncovered+len(found.Named), nil
@@ -91,17 +88,37 @@ func (p *voidParams) spans() ([]identity.Void, error) {
 	return []identity.Void{{Since: since, Until: until - 1}}, err // a void's record includes its end
 }
 
-func (s *server) findMisdated(j *job, params *voidParams, spans []identity.Void) (none query.Misdated, _ error) {
+// A voidSearch looks for the claims that a void must name.
+type voidSearch struct {
+	agent string
+	// since is the earliest that they can have been published, and spans what the void covers by date.
+	since uint64
+	spans []identity.Void
+	run   func(context.Context) (query.Misdated, error)
+}
+
+func (s *server) planVoid(params *voidParams, spans []identity.Void) (voidSearch, error) {
+	search := voidSearch{agent: params.Agent, spans: spans}
 	if len(spans) > 0 {
-		return s.Queries.Misdated(j, params.Agent, s.Node, spans[0])
+		search.since = spans[0].Since
+		search.run = func(ctx context.Context) (query.Misdated, error) {
+			return s.Queries.Misdated(ctx, params.Agent, s.Node, spans[0])
+		}
+		return search, nil
 	}
 	after, err := claim.ParseID(params.After)
 	if err != nil {
-		return none, invalid("after", "%v", err)
+		return search, invalid("after", "%v", err)
 	}
-	found, err := s.Queries.MadeAfter(j, params.Agent, s.Node, after)
-	if errors.Is(err, query.ErrNotFound) {
-		err = refuseField(client.ProblemNotFound, "after", "this node has accepted no claim with that id")
+	if held, err := s.Queries.Claim(after); err == nil {
+		search.since = held.At
 	}
-	return found, err
+	search.run = func(ctx context.Context) (query.Misdated, error) {
+		found, err := s.Queries.MadeAfter(ctx, params.Agent, s.Node, after)
+		if errors.Is(err, query.ErrNotFound) {
+			err = refuseField(client.ProblemNotFound, "after", "this node has accepted no claim with that id")
+		}
+		return found, err
+	}
+	return search, nil
 }

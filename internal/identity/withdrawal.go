@@ -2,7 +2,9 @@ package identity
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
+	"slices"
 )
 
 // Void withdraws an origin's observations and derivations in a range of time, or only those of them that it names.
@@ -68,4 +70,26 @@ func (v *View) assuming(statements ...statement) *View {
 		records = append(records, &record{statement: s})
 	}
 	return v.with(records)
+}
+
+// Homes lists, by name, the nodes that may have signed for an agent since a moment, or may still. A node of the roster
+// may not know that the agent has moved. Any other is taken to have stopped by then. Revoked and read-only keys are left out.
+func (v *View) Homes(agent string, since uint64) (homes []Node) {
+	enrolments := append([]*record{v.agents[agent]}, v.superseded[agent]...)
+	byName := map[string]Node{}
+	for _, e := range enrolments {
+		if e == nil || e.ReadOnly || v.revokedAt(e) != 0 {
+			continue
+		}
+		n, _ := v.Node(e.Node)
+		n.Name = e.Node
+		replaced := slices.ContainsFunc(enrolments, func(other *record) bool { return other.supersedes(e) && other.Issued < since })
+		if !replaced || v.Established(n) && !n.Ephemeral {
+			byName[n.Name] = n
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		homes = append(homes, byName[name])
+	}
+	return homes
 }

@@ -79,3 +79,23 @@ func TestAVoidSaysThatTheClockSteppedAndCanGoByAClaim(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoidDoubtsWhatCameBeforeAClaimThatWasOlderThanItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, lab := newWorld(t, 1, 4), steppedLab{new(atomic.Int64)}
+		s := w.open(disktest.New())
+		s.FollowLab(lab)
+		sighting := func(subject string) *made {
+			time.Sleep(time.Minute)
+			return w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: subject, Verdict: "v", At: uint64(lab.Now().UnixMicro())})
+		}
+		ingest(t, s, sighting("earlier"))
+		late, since := sighting("comes late"), sighting("published since")
+		ingest(t, s, since)
+		ingest(t, s, late)
+		found, err := s.reads().MadeAfter(t.Context(), late.by.Origin, "another node", late.id)
+		must(t, err)
+		w.equal("what is left", found.UncoveredIDs, []claim.ID{since.id})
+		must(t, s.Close())
+	})
+}

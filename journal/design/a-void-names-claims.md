@@ -28,6 +28,5 @@ It exits with 1 for each other doubt too, which were warnings: a claim of anothe
 
 - A clock that was slow from the node's first start, and was put right across a restart, leaves no step in the record. It looks like a node that was down.
 - A backdated import of over 20,000 claims took one further void before. It now takes several runs of the command, or a revocation.
-- A node counts as away once it is shown as silent, which takes some seconds.
 
 Topic: Claims and records

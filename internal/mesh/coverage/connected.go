@@ -68,6 +68,14 @@ func (t *Table) leftOut(now time.Duration, self bool) (owing, together int, mach
 // Owes reports whether this node's log may lack claims that it has acknowledged, and that some other node holds.
 func (t *Table) Owes() bool { return t.owes }
 
+// HoldsAcknowledged reports whether this node's log has all that a rank had acknowledged by a moment, on any disk that it has had.
+func (t *Table) HoldsAcknowledged(rank int, by time.Duration) bool {
+	if rank == t.roster.Rank {
+		return t.Trusted() && !t.Unproven() && !t.owes && !t.mayOwe
+	}
+	return t.Counted(rank) >= by && !t.entries[rank].mayOwe
+}
+
 // owedSince is the moment as of which this node must hold the others' logs. One that has left may have handed its copy to any.
 func (t *Table) owedSince() time.Duration { return max(t.lostAt, t.leftAt) }
 
