@@ -20,7 +20,8 @@ type holdParams struct {
 }
 
 type releaseParams struct {
-	Name string `query:"name" maxLength:"64" doc:"That of the hold. With none, every unfinished restore is given up."`
+	Name      string `query:"name" maxLength:"64" doc:"That of the hold. With none, every unfinished restore is given up."`
+	Challenge string `query:"challenge" doc:"From GET /v1/founding, before the restore began. The hold stays if the node has restarted since."`
 	OperatorParams
 }
 
@@ -33,7 +34,13 @@ type restoredSnapshotParams struct {
 // routeHolds serves what the operator says around a restore's claims.
 func (s *server) routeHolds(challenge string) {
 	answer(s, route{id: "hold-reads", method: http.MethodPost, path: "/v1/restore/hold", summary: "Have the lab answer no reads until a restore is whole"}, s.holdReads)
-	answer(s, route{id: "release-reads", method: http.MethodDelete, path: "/v1/restore/hold", summary: "End the hold of a restore"}, s.releaseReads)
+	answer(s, route{id: "release-reads", method: http.MethodDelete, path: "/v1/restore/hold", summary: "End the hold of a restore"},
+		func(c *call, params *releaseParams) (client.Hold, error) {
+			if params.Challenge != "" && params.Challenge != challenge {
+				return client.Hold{}, refuseChallenge()
+			}
+			return s.releaseReads(c, params)
+		})
 	answer(s, route{
 		id: "restored-snapshot", method: http.MethodPost, path: "/v1/restore/bookmarks", summary: "Say that all of a snapshot has been restored",
 		takes: jsonOf[client.Included](s),

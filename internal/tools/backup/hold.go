@@ -15,6 +15,8 @@ import (
 type hold struct {
 	node   *client.Client
 	source *backedUp
+	// began is the node's from before the first claim. Only that opening of its store is known to have them all.
+	began client.Challenge
 	// placed is set once the lab may have it, and sentAll once there are no more claims.
 	placed, sentAll bool
 	// noted is set if this run has been the first to note the restore in its source.
@@ -90,7 +92,10 @@ func (h *hold) release(ctx context.Context) (held bool, err error) {
 }
 
 func (h *hold) end(ctx context.Context, name string) (client.Hold, error) {
-	reply, err := h.node.ReleaseReads(ctx, name)
+	reply, err := h.node.ReleaseReadsSince(ctx, name, h.began)
+	if client.TypeOf(err) == client.ProblemInvalid { // as from release 0.6.0
+		reply, err = h.node.ReleaseReads(ctx, name)
+	}
 	if err == nil {
 		h.ended = append(h.ended, name)
 	}
