@@ -41,10 +41,12 @@ type node struct {
 	// Both clocks have run fast by the fraction slew since slewedAt.
 	slew     float64
 	slewedAt time.Duration
+	// deceivedUntil is when the watermarks from before its clocks froze have lapsed.
+	deceivedUntil time.Duration
 	// slowness is the most that a job waits, and perBlock what each block then takes of the node's one processor.
 	slowness, perBlock, busyUntil time.Duration
-	// bulkRest is how long it is told to rest after each piece of a backlog.
-	bulkRest time.Duration
+	// bulkRest is how long it is told to rest after each piece of a backlog, and outOfService what it said of the last.
+	bulkRest, outOfService time.Duration
 	// perID is what each id takes that a comparison reads.
 	perID time.Duration
 	// starved has it read no frame while that is busy, so its queue is in its sockets.
@@ -148,7 +150,8 @@ func (n *node) startAssuming(ready bool) {
 }
 
 // beginBulk stands for pause.Begin.
-func (n *node) beginBulk(time.Duration) (end func() time.Duration) {
+func (n *node) beginBulk(outOfService time.Duration) (end func() time.Duration) {
+	n.outOfService = outOfService
 	return func() time.Duration { return n.bulkRest }
 }
 
@@ -243,7 +246,9 @@ func (n *node) input(give func(now time.Duration)) {
 		again = n.carryOut(n.machine.Advance(n.clock()))
 	}
 	s := n.status()
-	n.w.checkCoverage(n, s)
+	if n.w.now >= n.deceivedUntil {
+		n.w.checkCoverage(n, s)
+	}
 	if s.Ready && !n.wasReady {
 		n.w.checkReady(n)
 	} else if n.wasReady && !s.Ready {
