@@ -31,11 +31,7 @@ func TestFinalizeNeedsZonesOrOneSite(t *testing.T) {
 		l.Binary = lab.Binary(t)
 		restart(0, "east")
 		restart(1, "east")
-		const secondHost = "10.9.0.2" // in the test's own network
-		must(t, exec.Command("ip", "address", "add", secondHost, "dev", "lo").Run())
-		host, _, _ := strings.Cut(l.Nodes[2].Peer, ":")
-		must(t, exec.Command("sed", "-i", "s/"+host+"/"+secondHost+"/", filepath.Join(l.NodeDir(2), "settings.toml")).Run())
-		l.Nodes[2].Peer = strings.Replace(l.Nodes[2].Peer, host, secondHost, 1)
+		moveToSecondHost(t, l, 2)
 		restart(2, "")
 		authority := "--authority=" + filepath.Join(l.Dir, "authority.key")
 		a := agentOf(t, l, 0, 0)
@@ -48,6 +44,30 @@ func TestFinalizeNeedsZonesOrOneSite(t *testing.T) {
 		eventually(t, "the next level", func() bool { return levelOf(a) == level(t) })
 		l.Kill(2)
 		same(t, "a publish that reaches no other site", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
+	})
+}
+
+// moveToSecondHost gives a node an address that is not loopback, from its next start.
+func moveToSecondHost(t *testing.T, l *lab.Lab, node int) {
+	const secondHost = "10.9.0.2" // in the test's own network
+	must(t, exec.Command("ip", "address", "add", secondHost, "dev", "lo").Run())
+	host, _, _ := strings.Cut(l.Nodes[node].Peer, ":")
+	must(t, exec.Command("sed", "-i", "s/"+host+"/"+secondHost+"/", filepath.Join(l.NodeDir(node), "settings.toml")).Run())
+	l.Nodes[node].Peer = strings.Replace(l.Nodes[node].Peer, host, secondHost, 1)
+}
+
+func TestALabThatGetsASecondHostByItsSettingsGivesNo201UntilItSaysItsSites(t *testing.T) {
+	t.Parallel()
+	lab.Isolate(t, func() {
+		l := lab.Up(t, lab.Plan{Nodes: 3})
+		l.Stop(2)
+		moveToSecondHost(t, l, 2)
+		l.Start(2)
+		awaitWhole(l)
+		a := agentOf(t, l, 2, 0)
+		same(t, "a publish before the lab has said", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
+		l.Administer(2, "upgrade", "finalize", "--one-site")
+		a.publish(observation("in one site"))
 	})
 }
 
@@ -138,4 +158,22 @@ func TestASiteThatIsAloneGivesNo201OnceEveryNodeHasAZone(t *testing.T) {
 	a.publish(observation("with both sites"))
 	l.Kill(2, 3)
 	same(t, "a publish that reaches no other site", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
+}
+
+func TestASiteThatIsAloneGivesNo201IfOnlyOneSiteHasAZone(t *testing.T) {
+	t.Parallel()
+	for name, left := range map[string]int{"the site with no zone": 0, "the site with one": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := lab.New(t, lab.Plan{Nodes: 4, Init: []string{"--one-site"}})
+			l.Set(2, `zone = "west"`)
+			l.Set(3, `zone = "west"`)
+			l.Start(l.All()...)
+			awaitWhole(l)
+			a := agentOf(t, l, left, 0)
+			a.publish(observation("with both sites"))
+			l.Kill(2-left, 3-left)
+			same(t, "a publish that reaches no other site", a.try(http.MethodPost, "/v1/claims", observation("s"), nil).Code, http.StatusAccepted)
+		})
+	}
 }

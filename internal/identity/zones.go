@@ -26,6 +26,10 @@ func (v *View) ZonesRequired() bool { return v.zonesRequired }
 // SitesLevel is the feature level from which a lab on several hosts has zones, or the authority's word that it is one site.
 const SitesLevel = 5
 
+// NoZoneLevel is the feature level from which the nodes that have no zone are taken to be in one, unless no node has a zone and
+// the lab is known to be one site.
+const NoZoneLevel = 6
+
 // DeclareOneSite returns a record that says that any two hosts may hold the copies of a 201. RequireZones overrides it.
 func (a *Authority) DeclareOneSite() ([]byte, error) { return a.issue(statement{Kind: oneSite}) }
 

@@ -20,7 +20,7 @@ The question comes wherever a lab at level 5 gets several hosts: `cluster init`,
 would never be asked. All loopback addresses are one machine, so trials are not asked. One zone for every host is an answer too. `--one-site` beside two zones is refused.
 
 `finalize` has a lab in several zones require them. `enrol node` does not, when it brings the second zone: the requirement cannot be undone, and every publish would get 202 until the new node
-had filled. It says to run `zones require` then. We took a lab that spreads to be safe only after that command. That is superseded: [the gap was another](../bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md). Nor is a lab of one host asked if a node's `peer` is edited to another machine.
+had filled. It says to run `zones require` then. We took a lab that spreads to be safe only after that command. That is superseded: [the gap was another](../bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md). A lab of one host whose `peer` is edited to another machine [gives no 201 until it has said](../bugs/1022-a-lab-that-spread-by-its-settings.md).
 
 ## The founding
 

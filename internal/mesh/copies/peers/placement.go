@@ -17,12 +17,16 @@ type Placement struct {
 	// zones has those of the other nodes that have joined. Required is the lab's word that no copy in the same zone will do.
 	zones    map[string]bool
 	Required bool
+	// noneIsOne is set if the nodes with no zone count as a zone. unsaid is set if they may then be all, and yet in several sites.
+	noneIsOne, unsaid bool
 	// anyJoined is set if some node that has joined could hold a second copy.
 	anyJoined bool
 }
 
 func placementOf(r *roster.Roster) Placement {
 	p := Placement{roster: r, zones: map[string]bool{}, Required: r.View.ZonesRequired()}
+	p.noneIsOne = !p.Required && r.View.Level() >= identity.NoZoneLevel
+	p.unsaid = p.noneIsOne && r.View.SitesUnsaid()
 	permanent, host := r.View.Permanent(), r.Self.Host
 	if r.Self.Ephemeral && len(permanent) > 0 {
 		host = permanent[0].Host
@@ -32,7 +36,7 @@ func placementOf(r *roster.Roster) Placement {
 		n := &permanent[i]
 		self := n.Enrolment == r.Self.Enrolment
 		p.manyHosts, p.Alone = p.manyHosts || n.Host != host, p.Alone && self
-		if n.Zone != "" && !n.Joining && !self {
+		if p.isZone(n.Zone) && !n.Joining && !self {
 			p.zones[n.Zone] = true
 		}
 	}
@@ -48,12 +52,17 @@ func (s *Set) Placement() *Placement {
 	return &s.placed
 }
 
+func (p *Placement) isZone(name string) bool { return name != "" || p.noneIsOne }
+
 // zoned reports whether a copy on o needs its second in another zone. It does as soon as the lab has one, required or not.
 func (p *Placement) zoned(o *identity.Node) bool {
-	if o.Ephemeral {
-		return p.Required || len(p.zones) > 1
+	switch {
+	case p.Required || p.unsaid:
+		return true
+	case o.Ephemeral:
+		return len(p.zones) > 1
 	}
-	return p.Required || o.Zone != "" && (len(p.zones) > 1 || len(p.zones) == 1 && !p.zones[o.Zone])
+	return p.isZone(o.Zone) && (len(p.zones) > 1 || len(p.zones) == 1 && !p.zones[o.Zone])
 }
 
 // SameZone reports whether their zones make a copy on n no second to one on o. A node with no zone may be in any.

@@ -58,7 +58,7 @@ func (s *Set) spanZones() {
 	open := 0
 	for _, p := range s.peers {
 		n := p.Link.Peer()
-		p.spans = len(linked) < linkedZones && !p.Leaving && n.Zone != "" && adds(n)
+		p.spans = len(linked) < linkedZones && !p.Leaving && s.placed.isZone(n.Zone) && adds(n)
 		if p.spans {
 			linked, p.usedAt = append(linked, n), s.links.Now()
 		}
