@@ -47,18 +47,24 @@ func (o *otherPools) place(ctx context.Context, blocks []claim.Block, results []
 	}
 }
 
-// candidates names the other permanent nodes that are not away. An agent's own comes first, since its claims waited there before.
-func (o *otherPools) candidates(home string) (names []string) {
+// candidates names the other permanent nodes. An agent's own comes first, since its claims waited there before.
+// Those that seem to be away come last: they may only just have started.
+func (o *otherPools) candidates(home string) []string {
+	var heard, silent []string
 	states, first := o.Mesh.Health(), 0
-	for _, n := range o.Registry.View().Roster() {
+	for _, n := range o.Registry.View().Permanent() {
 		if n.Name == home {
-			first = len(names)
+			first = len(heard)
 		}
-		if !n.Ephemeral && n.Name != o.Node && states[n.Name].State != health.Silent {
-			names = append(names, n.Name)
+		switch {
+		case n.Name == o.Node:
+		case states[n.Name].State == health.Silent:
+			silent = append(silent, n.Name)
+		default:
+			heard = append(heard, n.Name)
 		}
 	}
-	return slices.Concat(names[first:], names[:first])
+	return slices.Concat(heard[first:], heard[:first], silent)
 }
 
 // offer gives a share one page after another until it is full, and returns the claims that it has not taken.
