@@ -28,8 +28,9 @@ type overflow struct {
 	result *store.Result
 }
 
-// place offers other nodes the blocks that were refused for a full pool, and makes the result pending for each that one takes.
-func (o *otherPools) place(ctx context.Context, blocks []claim.Block, results []store.Result) {
+// place offers other nodes the blocks that were refused for a full pool, and returns the results with those pending that one has taken.
+func (o *otherPools) place(ctx context.Context, blocks []claim.Block, results []store.Result) []store.Result {
+	results = slices.Clone(results)
 	bySigner := map[claim.EnrolmentID][]overflow{}
 	for i := range results {
 		if !errors.Is(results[i].Err, store.ErrPoolFull) {
@@ -45,6 +46,7 @@ func (o *otherPools) place(ctx context.Context, blocks []claim.Block, results []
 			left = o.offer(ctx, poolShare{node, signer.Origin}, left)
 		}
 	}
+	return results
 }
 
 // candidates names the other permanent nodes. An agent's own comes first, since its claims waited there before.

@@ -19,6 +19,7 @@ type blockSender struct {
 	before    func(earliest, latest uint64) error
 	onRefusal func(id, cause string)
 
+	send  func(ctx context.Context, lines []byte) ([]client.ImportResult, error)
 	piece []keyedLine
 	bytes int
 	// held counts those that the node had accepted already.
@@ -63,6 +64,9 @@ func (s *blockSender) flush(ctx context.Context) error {
 	if err := s.before(lacking[0].Clock(), lacking[len(lacking)-1].Clock()); err != nil {
 		return err
 	}
+	if err := s.chooseImport(ctx); err != nil {
+		return err
+	}
 	results, err := s.send(ctx, lines)
 	if err != nil {
 		return fmt.Errorf("stopped after %d claims (sending them again is safe): %w", s.answered(), err)
@@ -81,18 +85,18 @@ func (s *blockSender) flush(ctx context.Context) error {
 	return nil
 }
 
-// send turns to the pools of other nodes only once this node's is full, since that needs the operator's token and a node that knows how.
-func (s *blockSender) send(ctx context.Context, lines []byte) ([]client.ImportResult, error) {
-	results, err := s.node.ImportPiece(ctx, lines)
-	foundFull := func(r client.ImportResult) bool { return r.Error != nil && r.Error.Type == client.ProblemPoolFull }
-	if err != nil || !slices.ContainsFunc(results, foundFull) {
-		return results, err
+// chooseImport has the sender use the pools of other nodes too, unless it lacks the operator's token or the node is of release 0.6.0.
+func (s *blockSender) chooseImport(ctx context.Context) error {
+	if s.send != nil {
+		return nil
 	}
-	again, err := s.node.ImportToAnyPool(ctx, lines)
+	_, err := s.node.ImportToAnyPool(ctx, []byte("\n"))
 	if kind := client.TypeOf(err); kind == client.ProblemInvalid || kind == client.ProblemNotOperator {
-		return results, nil
+		s.send, err = s.node.ImportPiece, nil
+	} else if err == nil {
+		s.send = s.node.ImportToAnyPool
 	}
-	return again, err
+	return err
 }
 
 func (s *blockSender) answered() int64 { return s.held + s.accepted + s.pending + s.refused }
