@@ -17,7 +17,7 @@ from pathlib import Path
 
 HERE = Path(__file__).absolute().parent
 OWN_NETWORK = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
-RELEASES = {"ECHOMEM_BEFORE": "de97a1f"}
+RELEASES = {"ECHOMEM_BEFORE": "de97a1f", "ECHOMEM_LEVEL_4": "4fc47e43", "ECHOMEM_LEVEL_5": "5da41bdf"}
 EXPECTED, HOLDS, BROKEN = "expected failure", "holds this time", "BROKEN"
 
 
