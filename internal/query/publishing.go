@@ -276,17 +276,6 @@ func (q *Queries) HasFinding(id claim.FindingID) (bool, error) {
 	})
 }
 
-// HasLink reports whether any claim says that a subject is the same as another.
-func (q *Queries) HasLink(subject string) (bool, error) {
-	return Answer(context.Background(), q, func(v *View) (found bool, err error) {
-		err = v.Index.EachLink(subject, false, func(tally.Link) bool {
-			found = true
-			return false
-		})
-		return found, err
-	})
-}
-
 // Statement returns a claim with the text that another must have to join a finding, as it is
 // spelt there and even if it is withheld, or ErrNotFound.
 func (q *Queries) Statement(id claim.FindingID) (text claim.Claim, err error) {

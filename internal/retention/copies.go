@@ -7,17 +7,18 @@ import (
 )
 
 // expired is the store's Expired. A copy may outlast its claim, which was accepted elsewhere and has been dropped. It may as well be all
-// that is left of a claim that is still pending. Nothing tells the two apart, but the policy gives both one answer, so it is asked now.
-// In any doubt the claim is accepted, and the next cut judges it.
+// that is left of a claim that is still pending. Nothing tells the two apart, so it is accepted, and the next cut judges it.
+// Only a relay that nothing waits for is judged now, since it adds to no count. In any doubt that is accepted too.
 func (c *Collector) expired(w *pool.Waiting, parents []uint64, clock uint64) bool {
-	policy := c.policy()
-	if !c.lapsed(clock) || c.spared.Load().Covers(store.Prefix(w.ID[:])) {
+	awaited := clock > w.ID.Clock()
+	if w.Claim.Kind != claim.Relay || awaited || !c.lapsed(clock) || c.spared.Load().Covers(store.Prefix(w.ID[:])) {
 		return false
 	}
-	if clock < c.Cut().Far {
-		policy.KeepCount = 0
+	keepCount := int(c.policy().KeepCount)
+	if keepCount == 0 || clock < c.Cut().Far {
+		return true
 	}
-	kept, err := c.wouldKeep(&w.Claim, parents, int(policy.KeepCount))
+	kept, err := c.mayKeepRelayOf(parents[0], keepCount)
 	return !kept && err == nil
 }
 
@@ -40,24 +41,13 @@ func (c *Collector) lapsesFor(mark Task) func(clock uint64) bool {
 	return func(clock uint64) bool { return mark.Strict && c.lapsesAt(mark.Cut, clock) }
 }
 
-// wouldKeep reports whether a marking might keep an old claim that nothing cites, whose parents are held.
-func (c *Collector) wouldKeep(old *claim.Claim, parents []uint64, keepCount int) (kept bool, err error) {
-	switch {
-	case old.Kind == claim.Derive && keepCount != 1: // it is a decider of its finding, if that stays, or may count in a joined one
-		if linked, err := c.queries.HasLink(old.Subject); linked || err != nil {
-			return true, err
-		}
-		return c.queries.HasFinding(old.Finding())
-	case old.Kind != claim.Relay:
-		return true, nil
-	case keepCount == 0:
-		return false, nil
-	}
+// mayKeepRelayOf reports whether a claim's finding may have the count that keeps its old relays.
+func (c *Collector) mayKeepRelayOf(seq uint64, keepCount int) (kept bool, err error) {
 	err = c.survey(func(v survey) error {
-		if kept = !v.Ledger.Holds(parents[0]); kept { // it is being accepted in the same turn
+		if kept = !v.Ledger.Holds(seq); kept { // it is being accepted in the same turn
 			return nil
 		}
-		parent, err := v.Row(parents[0])
+		parent, err := v.Row(seq)
 		if err == nil {
 			kept, err = v.Linked(parent.Finding)
 		}

@@ -50,13 +50,13 @@ func TestOnlyAnOldBlockInTransitGoesWithTheHorizon(t *testing.T) {
 }
 
 // Each claim may have been accepted elsewhere, and have expired there, while its copy waited here.
-func TestAnOldCopyWhoseParentComesIsAcceptedOnlyIfThePolicyKeepsIt(t *testing.T) {
+func TestAnOldCopyWhoseParentComesIsAcceptedUnlessItIsARelayThatThePolicyDrops(t *testing.T) {
 	w, fs := newWorld(t, 1, 4), disktest.New()
 	s := w.open(fs)
 	lone, counted, second, witness := w.observe(0, "lone"), w.observe(0, "counted"), w.observe(1, "counted"), w.observe(0, "stays")
 	conclusion, awaited, cited := w.derive(0, "stays", witness), w.relay(2, lone), w.relay(0, lone)
-	expired := []*made{w.relay(1, lone), w.derive(1, "alone", lone)}
-	kept := []*made{w.relay(2, counted), w.retract(0, lone), w.derive(1, "stays", lone), awaited, cited}
+	expired := []*made{w.relay(1, lone)}
+	kept := []*made{w.relay(2, counted), w.retract(0, lone), w.derive(1, "stays", lone), w.derive(1, "alone", lone), awaited, cited}
 	sweep := sweepTo(w.now(), 2)
 	sweep.Awaited = []Prefix{Prefix(awaited.id[:])}
 	fromPeer := func(claims ...*made) {
@@ -84,4 +84,29 @@ func TestAnOldCopyWhoseParentComesIsAcceptedOnlyIfThePolicyKeepsIt(t *testing.T)
 		w.holds(s, "one that it drops", false, expired...)
 		w.equal("pending", s.Stats().Pending, uint64(0))
 	}
+}
+
+// Each copy is the last of its claim, and is released before anything shows that the policy keeps it.
+func TestTheNextCutJudgesAnOldConclusionThatLeavesThePool(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s := w.open(disktest.New())
+	crashes := []*made{w.saw(0, "x", ""), w.saw(1, "x", ""), w.saw(2, "y", ""), w.saw(3, "z", "")}
+	conclude := func(by int, subject, verdict string, from *made) *made {
+		return w.make(w.enrolments[by], claim.Claim{Kind: claim.Derive, Subject: subject, Verdict: verdict}, from)
+	}
+	confirmed := []*made{conclude(0, "x", "benign", crashes[0]), conclude(1, "x", "benign", crashes[1])}
+	relay := w.relay(2, crashes[2])
+	withVerdict, lone := conclude(2, "y", "exploitable", relay), conclude(3, "z", "benign", crashes[3])
+	sweep := sweepTo(w.now(), 2)
+	sweep.Policy.KeepVerdict = "exploitable"
+	_, err := s.Ingest(blocksOf(append(confirmed, relay, withVerdict, lone)...), IngestOptions{Source: 2})
+	must(t, errors.Join(err, s.tendPool(t.Context())))
+	collect(t, s, sweep)
+	_, err = s.Ingest(blocksOf(crashes...), IngestOptions{Source: 2})
+	must(t, err)
+	settle(t, s)
+	collect(t, s, sweep)
+	w.holds(s, "two that count together", true, confirmed...)
+	w.holds(s, "one with the kept verdict, and the relay beneath it", true, withVerdict, relay)
+	w.holds(s, "one that nothing keeps", false, lone)
 }

@@ -39,6 +39,6 @@ parent did too, [until that was fixed](../bugs/1341-damage-leaves-an-expired-cla
 
 Of 916 and 917 we knew only that "a copy that is kept for an absent node brings an expired claim back", in two ways. `TestACopyBringsNoExpiredClaimBack` has two that fail on 0.3.0:
 the claim's node is across a split, or has been retired. We cannot say that they are the two that were meant.
-`TestAHolderThatComesBackLastKeepsAPendingClaimsCopy` is 913, and `TestAnOldCopyWhoseParentComesIsAcceptedOnlyIfThePolicyKeepsIt` holds most of the table.
+`TestAHolderThatComesBackLastKeepsAPendingClaimsCopy` is 913, and `TestAnOldCopyWhoseParentComesIsAcceptedUnlessItIsARelayThatThePolicyDrops` holds most of the table.
 
 Topic: Expiry
