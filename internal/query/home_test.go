@@ -5,8 +5,8 @@ import "testing"
 func TestALargeHomeIsKeptWhileItIsAskedFor(t *testing.T) {
 	var c homes
 	load := func(finding uint64, bytes int) *sharedHome {
-		h := c.get(homeKey{finding: finding})
-		c.grow(h, bytes-h.size)
+		h, size := c.get(homeKey{finding: finding})
+		c.grow(homeKey{finding: finding}, h, bytes-size, nil)
 		return h
 	}
 	hot := load(0, 2*mostHomeBytes)
