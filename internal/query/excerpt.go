@@ -156,26 +156,54 @@ func (x *excerpt) evaluate(signerTable *counting.SignerTable) (*StepCache, *Eval
 	}
 }
 
-// evaluationWith returns an evaluation that has a step of some findings below a seq, and the step's place in it.
+// omittedStep names a step of some findings below a seq, which a fold may omit.
+type omittedStep struct {
+	parts       []*Stage
+	seq, end    uint64
+	signerTable *counting.SignerTable
+	// withResolves is needed to tell whether the step is open. Its status does not depend on them, and each may list thousands of claims.
+	withResolves bool
+}
+
+// evaluatedExcerpt is the last that a request has made for an omitted step. The next step may be of the same group.
+type evaluatedExcerpt struct {
+	fold         *fold
+	end          uint64
+	withResolves bool
+	d            *StepCache
+	r            *Evaluation
+}
+
+// evaluationWith returns an evaluation that has a step, and the step's place in it.
 // That is the step cache's own, unless a fold omits the step. Its group then has no conclusion, and no step of a small finding.
-func (d *StepCache) evaluationWith(v *View, r *Evaluation, parts []*Stage, seq, end uint64, signerTable *counting.SignerTable) (*StepCache, *Evaluation, int, error) {
-	if !d.Folded() || d.holds(seq) {
-		return d, r, d.below(seq), nil
+func (d *StepCache) evaluationWith(v *View, r *Evaluation, step omittedStep) (*StepCache, *Evaluation, int, error) {
+	if !d.Folded() || d.holds(step.seq) {
+		return d, r, d.below(step.seq), nil
 	}
-	row, rowErr := v.Index.Row(seq)
-	x, err := v.newExcerpt(parts, end)
+	last := &v.lastExcerpt
+	if last.fold != d.fold || last.end != step.end || last.withResolves != step.withResolves || !last.d.holds(step.seq) {
+		excerpt, r, err := d.fold.evaluateOmitted(v, step)
+		if err != nil {
+			return nil, nil, 0, err
+		}
+		*last = evaluatedExcerpt{d.fold, step.end, step.withResolves, excerpt, r}
+	}
+	return last.d, last.r, last.d.below(step.seq), nil
+}
+
+func (f *fold) evaluateOmitted(v *View, step omittedStep) (*StepCache, *Evaluation, error) {
+	row, rowErr := v.Index.Row(step.seq)
+	x, err := v.newExcerpt(step.parts, step.end)
 	if err = cmp.Or(rowErr, err); err == nil {
-		err = x.addSeq(slices.IndexFunc(parts, func(s *Stage) bool { return s.Number == row.Finding }), seq)
+		err = x.addSeq(slices.IndexFunc(step.parts, func(s *Stage) bool { return s.Number == row.Finding }), step.seq)
 	}
-	for _, c := range d.fold.resolves {
-		err = cmp.Or(err, x.addSeq(int(c.Member), c.Seq))
+	if step.withResolves {
+		for _, c := range f.resolves {
+			err = cmp.Or(err, x.addSeq(int(c.Member), c.Seq))
+		}
 	}
 	if err != nil {
-		return nil, nil, 0, err
+		return nil, nil, err
 	}
-	d, r, err = x.evaluate(signerTable)
-	if err != nil {
-		return nil, nil, 0, err
-	}
-	return d, r, d.below(seq), nil
+	return x.evaluate(step.signerTable)
 }

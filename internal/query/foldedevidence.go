@@ -119,7 +119,7 @@ func (e *foldedEvidence) isOwn(step tally.Listed) (own, mayBe bool, err error) {
 	if !own || err != nil {
 		return false, false, err
 	}
-	_, r, i, err := e.d.evaluationWith(e.View, e.r, []*Stage{e.stage}, step.Seq, e.stage.End, e.signerTable)
+	_, r, i, err := e.d.evaluationWith(e.View, e.r, omittedStep{parts: []*Stage{e.stage}, seq: step.Seq, end: e.stage.End, signerTable: e.signerTable})
 	if err != nil {
 		return false, false, err
 	}

@@ -37,7 +37,8 @@ func (v *View) OpenClaimsOf(f *Finding, s *Stage, t Threshold, earlier []claim.I
 	var afterResolve uint64
 	err = v.withEvaluationOf(parts, s.End, func(d *StepCache, r *Evaluation) error {
 		for _, seq := range known {
-			switch _, r, i, err := d.evaluationWith(v, r, parts, seq, s.End, v.SignerTable); {
+			step := omittedStep{parts: parts, seq: seq, end: s.End, signerTable: v.SignerTable, withResolves: true}
+			switch _, r, i, err := d.evaluationWith(v, r, step); {
 			case err != nil:
 				return err
 			case r.IsOpen(i):
