@@ -158,7 +158,7 @@ func (r *replay) void() error {
 }
 
 func (r *replay) cut() (err error) {
-	cut := retention.Cut{Policy: r.policy.Issued, Horizon: r.clockBefore(*keep), Far: r.clockBefore(*far), Level: retention.KeepLevel}
+	cut := retention.Cut{Policy: r.policy.Issued, Horizon: r.clockBefore(*keep), Far: r.clockBefore(*far), Level: retention.WholeLevel}
 	held, isFirst := r.store.Stats().Claims, len(r.clocks) == *first
 	var c cost
 	do := func(ctx context.Context, verb retention.Verb) error {

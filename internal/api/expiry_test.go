@@ -140,9 +140,8 @@ func TestNoRouteShowsWithheldText(t *testing.T) {
 // The claims that it has yet to reach are all there, but it cannot be told what the drop changed.
 func TestAWatchThatACollectionOvertakesIsToldSo(t *testing.T) {
 	n := newTestNode(t)
-	for i := range 3 {
-		n.publish(n.ann, dated(observe("s", "v"), lastWeek.Add(time.Duration(i)*time.Second)))
-	}
+	first := n.publish(n.ann, dated(observe("s", "v"), lastWeek))
+	n.publish(n.bob, dated(relay(first.ID), lastWeek.Add(time.Second)))
 	watch := must(n.ann.Watch(soon(t), client.Threshold{MinCount: 1}, ""))
 	must(watch.Next())
 	watch.Close()

@@ -195,7 +195,7 @@ func (n *pagedNode) thin(far time.Time) {
 
 // drop leaves the store to reclaim the room by itself. Collect would wait for that on a mutex, which stops the simulated clock.
 func (n *pagedNode) drop(policy identity.Retention, cut retention.Cut) {
-	cut.Policy, cut.Level = 1, retention.KeepLevel
+	cut.Policy, cut.Level = 1, retention.WholeLevel
 	for _, verb := range []retention.Verb{retention.Mark, retention.Drop, retention.Settle} {
 		task := retention.Task{Verb: verb, Cut: cut, Policy: identity.Policy{Retention: policy, Issued: 1}}
 		must(n.server.Collector.Do(n.t.Context(), task, retention.Needed{}))

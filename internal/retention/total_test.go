@@ -35,7 +35,7 @@ func TestAForecastHasAllThatLaterRoundsDrop(t *testing.T) {
 			l.ingest((100 + i) * time.Hour)
 			l.sign((2+i)*time.Hour, claim.Claim{Kind: claim.Relay, Parents: []claim.ID{l.ingest((120 + i) * time.Hour)[0].ID}})
 		}
-		f, err := l.Forecast(t.Context(), l.latest.Retention, uint64(time.Now().UnixMicro()), func(float64) {})
+		f, err := l.Forecast(t.Context(), l.latest.Retention, WholeLevel, uint64(time.Now().UnixMicro()), func(float64) {})
 		l.must(err)
 		if l.settle(); l.store.Stats().Claims != total || f.Kept > total || total == 45 && f.Kept != total {
 			t.Errorf("under a total of %d, the forecast keeps %d claims, and %d stay", total, f.Kept, l.store.Stats().Claims)

@@ -15,6 +15,7 @@ func TestAFarHorizonChangesNoStatusAndLeavesALiveFindingItsWitnesses(t *testing.
 		w := newWorld(t, seed, []int{3, 12, 80}[seed%3])
 		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))
 		sweep.Policy.Witnesses = pick[uint32](w.rng, 1, 2, 8)
+		sweep.Level = levelOf(seed)
 		var gone []*made
 		for range 6 {
 			sweep.Far, sweep.Horizon = sweep.Horizon, w.now()

@@ -112,7 +112,7 @@ func TestATotalLeavesTheLatestFixedBugsTheirResolves(t *testing.T) {
 	}
 	w.resolve(1, deep)
 	sweep := w.sweepPast()
-	sweep.Policy.Total, sweep.Away = 32*20, 1
+	sweep.Policy.Total, sweep.Level, sweep.Away = 32*20, 4, 1
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
 	w.holds(s, "the latest", true, resolves[6:]...)
@@ -202,6 +202,8 @@ func TestAClaimWhoseEvidenceAKeptOneOnlyRepeatsStays(t *testing.T) {
 			sweep := sweepTo(w.now(), 4)
 			if far {
 				sweep.Far = sweep.Horizon
+			} else {
+				sweep.Level = 5 // from 6 on, only a far horizon takes sightings
 			}
 			w.giving(2, "c", "its own")
 			if when == "young" {
@@ -226,6 +228,7 @@ func TestEveryReportOfARunStaysWithItsFinding(t *testing.T) {
 		reports = append(reports, w.make(w.enrolments[0], claim.Claim{Kind: claim.Observe, Subject: "s", Verdict: "v", Run: "job"}))
 	}
 	sweep := sweepTo(w.now(), 2)
+	sweep.Level = 5
 	w.giving(0)
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)
@@ -240,6 +243,7 @@ func TestAnOriginThatCopiesKeepsItsFirstEvidenceOfItsOwn(t *testing.T) {
 	first, second := w.giving(1, "b"), w.giving(1, "c")
 	w.giving(1, "a")
 	sweep := sweepTo(w.now(), 4)
+	sweep.Level = 5
 	w.giving(0)
 	ingest(t, s, w.claims...)
 	collect(t, s, sweep)

@@ -32,7 +32,7 @@ func TestLinksAndAJoinedWatchOutlastCollections(t *testing.T) {
 	someSeeds(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, []int{3, 12}[seed%2]).withLinks()
 		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))
-		sweep.Policy.Witnesses = 2
+		sweep.Policy.Witnesses, sweep.Level = 2, levelOf(seed)
 		r := w.joinedReader(WatchQuery{Threshold: Threshold{MinCount: 2, Joined: true}, Changes: true, Regroups: true})
 		watch, err := s.Watch(r.query, "")
 		must(t, err)
@@ -94,7 +94,7 @@ func TestStoresKeepTheSameOfJoinedFindings(t *testing.T) {
 	someSeeds(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, []int{3, 12}[seed%2]).withLinks()
 		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))
-		sweep.Policy.Witnesses = 2
+		sweep.Policy.Witnesses, sweep.Level = 2, levelOf(seed)
 		for range 4 {
 			sweep.Far, sweep.Horizon = sweep.Horizon*min(seed%3, 1), w.now()
 			ingest(t, s, w.episode(60)...)
@@ -119,7 +119,7 @@ func TestRecordsAfterTheMarkingLoseNothingOfJoinedFindings(t *testing.T) {
 	someSeeds(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, []int{3, 12}[seed%2]).withLinks()
 		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))
-		sweep.Policy.Witnesses = 2
+		sweep.Policy.Witnesses, sweep.Level = 2, levelOf(seed)
 		for range 3 {
 			sweep.Far, sweep.Horizon = sweep.Horizon*min(seed%3, 1), w.now()
 			ingest(t, s, w.episode(80)...)

@@ -8,6 +8,6 @@ At level 5 a resolve lists what it closes. A young one may list an origin's firs
 **Fixed.** If a young resolve has a list, the sightings that all the resolves together leave open are kept too. A resolve that comes after the marking has its finding decided again.
 See `TestACutKeepsTheSightingThatAYoungResolveLeavesOpen`. [A review](../design/expiry-by-cuts.md#a-review-of-remembered-counts) found the same fault in joined findings.
 
-**9700b is left**, by reading. If a second resolve closes the sighting between, that may still go. Should the second be retracted later, it is not there to reopen the bug.
+That left 9700b, which [a later rule](9510-9700b-11308-11314-11315-a-cut-thinned-sightings.md) ends.
 
 Topic: Expiry

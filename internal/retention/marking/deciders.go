@@ -14,6 +14,8 @@ type Step struct {
 	HasRun, Keyed, Root bool
 }
 
+// All that follows is for the former rules alone.
+
 // Deciders calls keep for those of a finding's steps that give the same count, nodes, methods and times as they all do, whatever claims
 // and records come later. All nodes choose alike. It overwrites the steps.
 //
@@ -99,4 +101,54 @@ func keepEnds(steps []Step, order counting.Order, keep func(*Step)) {
 		}
 		steps = steps[n:]
 	}
+}
+
+// keepReopeners keeps the sightings that a finding's resolves leave open, and that Deciders cannot tell by their dates.
+func (m *Marking) keepReopeners(claims Claims, finding uint64, steps []Step) error {
+	if !m.resolved.Contains(finding) && !slices.ContainsFunc(steps, func(s Step) bool { return s.Role == counting.Resolution }) {
+		return nil
+	}
+	var reopeners []uint64
+	horizon := 1 + slices.MaxFunc(steps, func(a, b Step) int { return cmp.Compare(a.Clock, b.Clock) }).Clock
+	err := claims.Evaluate(finding, func(r *counting.Evaluation, facts counting.Facts) {
+		r.WithReasons(facts, horizon, func(seq uint64) { reopeners = append(reopeners, seq) }, (*counting.Reasons).Reopeners)
+	})
+	for i := range steps {
+		if slices.Contains(reopeners, steps[i].Seq) {
+			m.reopened.Add(finding)
+			m.keepStep(&steps[i])
+		}
+	}
+	return err
+}
+
+// keepDeciders keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
+func (m *Marking) keepDeciders(claims Claims, finding uint64, steps []Step) (err error) {
+	steps = slices.DeleteFunc(steps, func(s Step) bool { return m.far.Claims.Contains(s.Seq) })
+	seqs := m.deciding[:0] // Deciders overwrites the steps
+	for i := range steps {
+		seqs = append(seqs, steps[i].Seq)
+	}
+	m.deciding = seqs
+	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != counting.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
+		err = m.keepReopeners(claims, finding, steps)
+		Deciders(steps, claims.SignerTable(), claims.Order(&err), m.keepStep)
+	}
+	if slices.ContainsFunc(seqs, m.Doomed.Contains) {
+		m.expose(finding)
+	}
+	return err
+}
+
+// keepJoinedReopeners is keepReopeners for members, since the resolve of one may leave open a sighting of another.
+func (m *Marking) keepJoinedReopeners(claims Claims, members []uint64) error {
+	var reopeners []uint64
+	err := claims.EvaluateJoined(members, func(r *counting.Evaluation, facts counting.Facts) {
+		r.WithReasons(facts, m.far.Horizon, func(seq uint64) { reopeners = append(reopeners, seq) }, (*counting.Reasons).Reopeners)
+	})
+	reopeners = slices.DeleteFunc(reopeners, m.far.Claims.Contains)
+	for i := 0; i < len(members) && len(reopeners) > 0; i++ {
+		m.reopened.Add(members[i])
+	}
+	return cmp.Or(err, m.keepAll(claims, reopeners))
 }

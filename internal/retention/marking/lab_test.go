@@ -28,6 +28,7 @@ type lab struct {
 	rng          *rand.Rand
 	now, horizon uint64
 	keepCount    int
+	former       bool
 	// reach refuses what rests on an old claim, and calm lets only one retraction in 25 through.
 	reach, calm bool
 	// links makes some claims links, and linksGone counts those that held and were dropped.
@@ -39,12 +40,14 @@ type lab struct {
 }
 
 func newLab(t *testing.T, seed uint64) *lab {
-	l := &lab{T: t, disk: newDisk(), whole: newDisk(), rng: rand.New(rand.NewPCG(seed, 13)), now: 10_000 * second, keepCount: int(seed % 5), ended: map[uint64]bool{}}
+	l := &lab{T: t, disk: newDisk(), whole: newDisk(), rng: rand.New(rand.NewPCG(seed, 13)), now: 10_000 * second, keepCount: int(seed % 5), former: seed%4 == 3, ended: map[uint64]bool{}}
 	for a := range agents {
 		l.records.signers = append(l.records.signers, identity.Signer{Origin: fmt.Sprint(a), Node: fmt.Sprint(a / 2)})
 	}
 	return l
 }
+
+func (l *lab) rules() Rules { return Rules{KeepCount: l.keepCount, Former: l.former} }
 
 func pick[T any](l *lab, list []T) T { return list[l.rng.IntN(len(list))] }
 
@@ -115,8 +118,8 @@ func (l *lab) collect() {
 	}
 	doomed := old.Clone()
 	doomed.Subtract(spared)
-	m, err := Start(l.Context(), l.disk, old, doomed, l.keepCount, Far{})
-	if err != nil || !slices.Equal(slices.Collect(m.Doomed.From(0)), slices.Collect(l.plainlyDoomed(old, spared, l.keepCount).From(0))) {
+	m, err := Start(l.Context(), l.disk, old, doomed, l.rules(), Far{})
+	if err != nil || !slices.Equal(slices.Collect(m.Doomed.From(0)), slices.Collect(l.plainlyDoomed(old, spared, l.rules()).From(0))) {
 		l.Fatalf("the marking differs from a plain one (error: %v)", err)
 	}
 	for range l.rng.IntN(10) {

@@ -8,7 +8,8 @@ import (
 )
 
 // plainlyDoomed applies Marking's five rules to every claim, again and again until they keep no more.
-func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set {
+func (d *disk) plainlyDoomed(old, spared *seqset.Set, rules Rules) *seqset.Set {
+	keepCount := rules.KeepCount
 	doomed, signerTable, applied := old.Clone(), d.SignerTable(), map[uint64]bool{}
 	doomed.Subtract(spared)
 	youngRetraction := func(b *block) bool { return b.kind == claim.Retract && !old.Contains(d.seqs[b]) }
@@ -37,7 +38,13 @@ func (d *disk) plainlyDoomed(old, spared *seqset.Set, keepCount int) *seqset.Set
 			}
 			applied[b.finding] = true
 			steps, _ := d.Steps(d.numbers[b.finding], old)
-			Deciders(steps, signerTable, d.Order(nil), func(s *Step) { doomed.Remove(s.Seq) })
+			if rules.Former {
+				Deciders(steps, signerTable, d.Order(nil), func(s *Step) { doomed.Remove(s.Seq) })
+				continue
+			}
+			for _, s := range steps {
+				doomed.Remove(s.Seq)
+			}
 		}
 	}
 	return doomed

@@ -37,7 +37,7 @@ func TestNewRecordsCostNothingForFindingsThatStayWhole(t *testing.T) {
 			l.step()
 		}
 		old := l.seqsBefore(l.clockLeaving(50))
-		m, err := Start(t.Context(), l.disk, old, old.Clone(), 2, Far{})
+		m, err := Start(t.Context(), l.disk, old, old.Clone(), Rules{KeepCount: 2}, Far{})
 		if err != nil {
 			t.Fatal(err)
 		}
