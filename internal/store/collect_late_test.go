@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/disk/disktest"
 )
 
@@ -91,5 +92,79 @@ func TestACutDoesNotLoadAllOfALargeFinding(t *testing.T) {
 		if marked > before+100*runs {
 			t.Errorf("the marking of a %s finding holds %d bytes for each run", how, (marked-before)/runs)
 		}
+	}
+}
+
+// keepsTheSameEitherWay wants the same to stay, whether some claims come before the marking or after it, and that to include some others.
+func (w *world) keepsTheSameEitherWay(t *testing.T, sweep Sweep, needed []*made, publish func()) {
+	old := len(w.claims)
+	publish()
+	early, late := w.open(disktest.New()), w.open(disktest.New())
+	ingest(t, late, w.claims...)
+	collect(t, late, sweep)
+	ingest(t, early, w.claims[:old]...)
+	sweep.Meanwhile = func() { ingest(t, early, w.claims[old:]...) }
+	collect(t, early, sweep)
+	w.equal("what stays, if the last came after the marking", left(t, early, sweep), left(t, late, sweep))
+	w.holds(early, "what is needed", true, needed...)
+}
+
+// Two witnesses are copies only of a third member's runs, so they count 2 once it has left.
+func (w *world) copiersOf(subject string) (witnesses []*made) {
+	w.saw(0, subject, "one")
+	w.saw(0, subject, "two")
+	w.link(1, "y", "z")
+	return []*made{w.saw(2, "y", "one"), w.saw(3, "z", "two")}
+}
+
+// star links so many subjects to one.
+func (w *world) star(hub string, subjects int) (links []*made) {
+	for i := range subjects {
+		links = append(links, w.link(1, hub, fmt.Sprint(hub, " ", i)))
+	}
+	return links
+}
+
+func TestALinkThatIsRetractedAfterTheMarkingLosesNoConfirmedBug(t *testing.T) {
+	for _, oversized := range []bool{false, true} {
+		w := newWorld(t, 1, 4).withLinks()
+		witnesses := w.copiersOf("x")
+		w.link(1, "between", "y") // which has no finding
+		link := w.link(1, "between", "x")
+		if oversized {
+			w.star("x", counting.MostJoined)
+		}
+		w.keepsTheSameEitherWay(t, sweepTo(w.now(), 2), witnesses, func() { w.retract(1, link) })
+	}
+}
+
+func TestAnOversizedGroupKeepsItsLinksWhateverComesAfterTheMarking(t *testing.T) {
+	for name, c := range map[string]struct {
+		size    int
+		publish func(w *world)
+	}{
+		"a sighting":                          {counting.MostJoined + 1, func(w *world) { w.observe(2, "hub 0") }},
+		"a link to a subject that stays":      {counting.MostJoined + 1, func(w *world) { w.observe(2, "new"); w.link(1, "new", "hub 0") }},
+		"the links that make it oversized":    {counting.MostJoined - 8, func(w *world) { w.observe(2, "hub 0"); w.star("hub 1", 16) }},
+		"a sighting beyond a link that parts": {counting.MostJoined + 1, func(w *world) { w.retract(1, w.link(1, "new", "hub 0")); w.observe(2, "new") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 4).withLinks()
+			links := w.star("hub", c.size)
+			w.keepsTheSameEitherWay(t, sweepTo(w.now(), 2), links, func() { c.publish(w) })
+		})
+	}
+}
+
+func TestAKeptVerdictKeepsTheLinksOfAnOversizedGroup(t *testing.T) {
+	for level, stay := range map[uint64]bool{5: false, 6: true} {
+		w := newWorld(t, 1, 4).withLinks()
+		s, links := w.open(disktest.New()), w.star("hub", counting.MostJoined+1)
+		w.observe(2, "hub 0")
+		sweep := sweepTo(w.now(), 2)
+		sweep.Level, sweep.Policy.KeepVerdict = level, "exploitable"
+		ingest(t, s, w.claims...)
+		collect(t, s, sweep)
+		w.holds(s, fmt.Sprint("the other links, at level ", level), stay, links[1:]...)
 	}
 }
