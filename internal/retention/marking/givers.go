@@ -35,7 +35,12 @@ func (g *givers) greet(c *tally.Row) {
 func (m *Marking) workGivers(claims Claims) error {
 	finding := m.givers.due.Max()
 	m.givers.due.Remove(finding)
-	seqs, err := claims.Givers(finding, func(seq uint64) bool { return !m.Doomed.Contains(seq) })
+	return m.keepGivers(claims, finding)
+}
+
+// keepGivers takes one finding, or the members of a group.
+func (m *Marking) keepGivers(claims Claims, findings ...uint64) error {
+	seqs, err := claims.Givers(findings, func(seq uint64) bool { return !m.Doomed.Contains(seq) }, !m.rules.Former)
 	if err != nil {
 		return err
 	}
