@@ -24,11 +24,6 @@ func (d *StepCache) holds(seq uint64) bool {
 	return i < len(d.Claims) && d.Claims[i].Seq == seq
 }
 
-// anyLarge reports whether any of some findings is large.
-func (v *View) anyLarge(parts []*Stage) bool {
-	return slices.ContainsFunc(parts, func(s *Stage) bool { return v.Index.Large(&s.Head) })
-}
-
 // foldsOf returns the step cache that has some findings' folds.
 func (v *View) foldsOf(key uint64, parts []*Stage) *StepCache {
 	v.foldCaches.forgetStale(v.Tip)

@@ -7,6 +7,7 @@ import (
 
 	"tallowreach.example/echomem/internal/cache"
 	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/lineage"
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
@@ -88,11 +89,25 @@ func (j *Joining) Holds(link uint64) (holds bool, err error) {
 	return holds, err
 }
 
-// backed reports whether two enrolments or a curator have stated a link, whatever they have withdrawn since.
+// backed reports whether two enrolments or a curator have stated a link in claims that are held, whatever they have withdrawn since.
 func (j *Joining) backed(link uint64) (bool, error) {
 	s, lives, err := j.stage(link)
-	enrolment, one := s.Own.Only()
-	return lives && (!one || j.signerTable.Curator(enrolment)), err
+	if !lives {
+		return false, err
+	} else if !s.Head.Thinned() {
+		enrolment, one := s.Own.Only()
+		return s.Own.Size > 1 || one && j.signerTable.Curator(enrolment), nil
+	}
+	var staters lineage.Set
+	backed := false
+	err = j.v.Index.EachInFinding(link, 0, func(r *tally.Row) bool {
+		if r.Role == counting.Own && r.Seq < j.end {
+			staters.Add(r.Signer)
+			backed = staters.Len() > 1 || j.signerTable.Curator(r.Signer)
+		}
+		return !backed && r.Seq < j.end
+	})
+	return backed, err
 }
 
 // Connected is some subjects, and the links that connect them. It never changes.
