@@ -128,3 +128,36 @@ func (w *world) wantTheSameKeysSpent(before, after *Store, m *made) {
 		w.equal("whether a key is spent", []any{is, err}, []any{was, nil})
 	}
 }
+
+// withTotal is a lab that has had one.
+type withTotal struct{ *world }
+
+func (withTotal) HasHadTotal() bool { return true }
+
+// The marking has prepared the finding before the list begins, and only the drop lowers its count.
+func TestATotalsDropEndsAListByCount(t *testing.T) {
+	w := newWorld(t, 1, 12)
+	options := w.options(disktest.New())
+	options.Signers = withTotal{w}
+	s := open(t, options)
+	for by := range 6 {
+		w.observe(by, "old")
+	}
+	sweep := w.sweepPast()
+	w.observe(0, "old")
+	for by := range 4 {
+		w.observe(by, "young")
+	}
+	ingest(t, s, w.claims...)
+	query := FindingQuery{ByCount: true, Limit: 1}
+	sweep.Meanwhile = func() {
+		ingest(t, s, w.observe(0, "since"))
+		_, next, err := s.Findings(t.Context(), query)
+		must(t, err)
+		query.After = next
+	}
+	collect(t, s, sweep)
+	query.Limit = 10
+	_, _, err := s.Findings(t.Context(), query)
+	w.equal("the next page", err, ErrBadCursor)
+}
