@@ -168,3 +168,21 @@ func TestAKeptVerdictKeepsTheLinksOfAnOversizedGroup(t *testing.T) {
 		w.holds(s, fmt.Sprint("the other links, at level ", level), stay, links[1:]...)
 	}
 }
+
+// The second witness only repeats the run beneath an early conclusion, which the finding's latest steps do not show.
+func TestALargeFindingIsCountedWithItsConclusions(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	w.largeAfter = 8
+	s, conclusion := w.open(disktest.New()), w.infer(0, w.logs(0, "one", "two", "three")...)
+	for range 1 << 16 {
+		w.relay(2, conclusion)
+	}
+	for range 10 {
+		w.report(0, "", 0)
+	}
+	w.report(1, "two", 0)
+	ingest(t, s, w.claims...)
+	f, _, err := s.Finding(exploitableX)
+	w.equal("the count", []any{f.Count, err}, []any{1, nil})
+	w.equal("what the cut keeps", collect(t, s, sweepTo(w.now(), 2)).Kept, uint64(0))
+}
