@@ -68,6 +68,8 @@ func TestAClaimWhoseParentHasExpiredIsStrandedUntilThatIsRestored(t *testing.T) 
 
 	l.Administer(0, "retain", "--all")
 	l.Await("no horizon", func(s httpapi.Status) bool { return s.Horizon == "" }, l.All()...)
+	l.Await("the same with no policy", func(s httpapi.Status) bool { return s.State == httpapi.Ready && s.Pending == 1 && s.Stranded == 1 }, 2)
+	eventually(t, "the relay to be stranded still", func() bool { return read(relay.ID).Stranded() })
 	late.importBlocks(block)
 	eventually(t, "the relay to be accepted", func() bool { return read(relay.ID).Code == http.StatusOK })
 }

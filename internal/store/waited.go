@@ -77,7 +77,7 @@ func (s *Store) Outlived(ids []claim.ID) (expired []claim.ID) {
 	}
 	gone := map[claim.ID]bool{}
 	for i, id := range ids {
-		if held[i] == 0 && s.hasLapsed(id.Clock()) {
+		if held[i] == 0 && s.mayHaveExpired(id.Clock()) {
 			gone[id] = true
 		}
 	}
@@ -108,7 +108,7 @@ func (s *Store) DiscardCopies(ids []claim.ID) {
 	s.writer.betweenTurns(func(w *writer) {
 		stale := map[claim.ID]bool{}
 		for _, id := range ids {
-			if s.hasLapsed(max(id.Clock(), s.pool.LatestWaiter(&id))) {
+			if s.mayHaveExpired(max(id.Clock(), s.pool.LatestWaiter(&id))) {
 				stale[id] = true
 			}
 		}
@@ -118,6 +118,11 @@ func (s *Store) DiscardCopies(ids []claim.ID) {
 		}
 	})
 	s.afterWrite()
+}
+
+// mayHaveExpired is hasLapsed under this policy or any earlier one.
+func (s *Store) mayHaveExpired(clock uint64) bool {
+	return s.hasLapsed(clock) || clock < s.manifest.Record().Abandoned
 }
 
 func (s *Store) hasLapsed(clock uint64) bool {

@@ -6,6 +6,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/manifest"
 )
 
 func TestAStoreHasOutlivedOnlyWhatWaitedWasAcceptedAndExpired(t *testing.T) {
@@ -69,4 +70,21 @@ func TestOnlyWhatWasNeitherPurgedNorHasLapsedIsUnexplained(t *testing.T) {
 	w.equal("with no policy", s.Unexplained(ids), ids[1:3])
 	s.SetLapsed(func(clock uint64) bool { return clock <= old.id.Clock() })
 	w.equal("with a horizon", s.Unexplained(ids), ids[2:3])
+}
+
+func TestAStoreHasOutlivedAPendingClaimThatAPeerBrought(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	s, parent := open(t, w.asNode(fs)), w.observe(0, "s")
+	setLost(t, s, false)
+	own := w.relay(1, parent)
+	ingest(t, s, own)
+	_, err := s.Ingest(blocksOf(parent, own), IngestOptions{Source: 2})
+	must(t, err)
+	settle(t, s)
+	collect(t, s, sweepTo(w.now(), 0))
+	ids := []claim.ID{own.id}
+	eventually(t, func() bool { return len(s.Outlived(ids)) == 1 })
+	s.SetLapsed(func(uint64) bool { return false })
+	must(t, s.manifest.Update(func(r *manifest.Record) { r.Abandoned = w.now() }))
+	w.equal("once the policy has ended", s.Outlived(ids), ids)
 }
