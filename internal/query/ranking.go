@@ -73,8 +73,6 @@ func (r *ranking) start(from []byte) error {
 	records, applied := r.RecordsMark(r.at.Withdrawals)
 	if err != nil || size != len(from) || !applied || records.Stamp != r.at.Stamp || r.at.Claims > r.Head.Claims || r.at.Top > r.at.Count {
 		return ErrBadCursor
-	} else if r.at.Dropped != r.Dropped && r.hasHadTotal() { // its drop may have lowered any count
-		return ErrBadCursor
 	}
 	r.records, r.at.Count = records, min(r.at.Count, int64(r.SignerTable.Len()))
 	return nil
@@ -257,11 +255,11 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 }
 
 // checkUnchanged returns ErrBadCursor if a finding may have changed since the first page. A drop keeps
-// a finding's count, but not the claims from which an earlier count could be worked out.
+// a finding's count, but not the claims from which an earlier count could be worked out. A total's may lower the count too.
 func (r *ranking) checkUnchanged(s *Stage) error {
 	retractions, _, err := r.retractionsBetween(r.at.Claims, r.Head.Claims, 1)
 	changed := len(retractions) > 0 || s.Head.LastStep >= r.at.Claims || r.HasGapAfter(ledger.Mark{Claims: r.at.Claims})
-	if err == nil && (changed || r.records.Withdrawals != r.SignerTable.Applied()) {
+	if err == nil && (changed || r.hasHadTotal() || r.records.Withdrawals != r.SignerTable.Applied()) {
 		return ErrBadCursor
 	}
 	return err

@@ -4,7 +4,7 @@ A model testing real processes found it. A list by count began between a marking
 
 **Cause.** The list took a finding for unchanged if it was last thinned before the first page. But the marking records that, and the count falls only at the drop.
 
-**Fixed.** In a lab that has had a total, any drop ends a list by count, as the reference said. Some lists that would have been right now end too.
+**Fixed.** In a lab that has had a total, a list by count ends once it meets any thinned finding after a drop, whenever that was thinned.
 
 `TestATotalsDropEndsAListByCount` shows it.
 
