@@ -30,6 +30,7 @@ func (d *StepCache) shaken(v *View, r *Evaluation, signerTable *counting.SignerT
 		conclusions = r.Conclusions(func(*counting.Claim, []counting.Label) bool { return true })
 	}
 	if !r.judgedIn[by.Finding] {
+		r.forgetKindsIn(by.Finding) // which only conclusions with too many runs have met so far
 		return conclusions, nil
 	}
 	row, rowErr := v.Index.Row(by.Seq)
@@ -37,7 +38,7 @@ func (d *StepCache) shaken(v *View, r *Evaluation, signerTable *counting.SignerT
 	if err = cmp.Or(rowErr, err); err != nil {
 		return nil, err
 	} else if large && row.Role == counting.Retraction { // which may reach any group
-		r.long, r.remembered = nil, 0
+		r.long, r.kinds, r.remembered = nil, nil, 0
 		conclusions = append(conclusions, r.Conclusions(func(c *counting.Claim, _ []counting.Label) bool { return c.Trace.MayRestOn(by.Finding) })...)
 		return slices.Compact(slices.Sorted(slices.Values(conclusions))), nil
 	}
