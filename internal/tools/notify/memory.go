@@ -24,9 +24,13 @@ type memory struct {
 	Name string `json:"name,omitempty"`
 	// SkipBefore is the first start of a pager from now, until it has learnt what stood then.
 	SkipBefore time.Time `json:"skip_before,omitzero"`
+	// Doubted holds the findings that may have stood then, and have yet to be reported.
+	Doubted map[string]bool `json:"doubted,omitempty"`
 	// Standing holds the findings that were reported, and not since as fallen, by id.
 	Standing map[string]known `json:"standing"`
 	Resume   place            `json:"resume,omitzero"`
+	// Falls keeps a node that is behind from undoing one.
+	Falls falls `json:"recent_falls,omitempty"`
 	// Reports counts the reports that were begun.
 	Reports uint64 `json:"reports"`
 	// Unsure is a report that was begun, and may not have been delivered.
@@ -71,6 +75,8 @@ type known struct {
 	// Sightings has some claims that kept it open, and Steps is its version's when those were asked for.
 	Sightings []string `json:"sightings,omitempty"`
 	Steps     int      `json:"steps,omitzero"`
+	// LastAt is the time of its latest sighting, if it was reported without them, as by 0.5.0.
+	LastAt time.Time `json:"last_at,omitzero"`
 }
 
 // An entry is a later line of the file. One that begins no report says that none is under way.
@@ -129,6 +135,7 @@ func (m *memory) apply(e entry) {
 	if m.Unsure = e.Begin; e.Begin != nil {
 		m.Reports = e.Begin.Number
 		m.rememberEvent(e.Begin.WatchEvent, e.Sightings)
+		m.Falls.note(e.Begin.WatchEvent)
 		m.doubtPlace(e.Begin.ID)
 	}
 	for id, is := range e.Notes {
@@ -151,11 +158,16 @@ func (m *memory) doubtPlace(id string) {
 }
 
 func (m *memory) rememberEvent(e client.WatchEvent, sightings []string) {
+	delete(m.Doubted, e.ID)
 	if e.Fell {
 		m.forget(e.ID)
-	} else {
-		m.remember(e.ID, m.Selection.knownOf(e, sightings))
+		return
 	}
+	is := m.Selection.knownOf(e, sightings)
+	if m.Selection.Open && len(sightings) == 0 {
+		is.LastAt = e.Joined().LastAt
+	}
+	m.remember(e.ID, is)
 }
 
 func (m *memory) remember(id string, is known) {
