@@ -43,8 +43,8 @@ func (s *session) salvage(dir, data string) (err error) {
 	}
 	defer func() { err = errors.Join(err, stopped.Close()) }()
 	var read store.Report
-	survivor := backup.Survivor{Name: stopped.Name(), Records: stopped.Records(), Each: func(fn func(claim.ID, claim.Block) error) (err error) {
-		read, err = stopped.Salvage(s.ctx, fn)
+	survivor := backup.Survivor{Name: stopped.Name(), Records: stopped.Records(), Each: func(far uint64, fn func(claim.ID, claim.Block) error) (err error) {
+		read, err = stopped.Salvage(s.ctx, far, fn)
 		return err
 	}}
 	r, err := backup.Salvage(s.ctx, s.node.With(client.RetryFor(client.DefaultRetryFor)), survivor, func(id, cause string) { s.note("%s: %s", id, cause) })
@@ -55,6 +55,10 @@ func (s *session) salvage(dir, data string) (err error) {
 	err = s.answer(r, s.view(), func() {
 		s.print("Salvaged %s from %s: %d were new to the node, and %d wait for a parent.", terminal.Plural(r.Accepted+r.Pending, "claim"), survivor.Name, r.New, r.Pending)
 	})
+	if read.Lapsed > 0 {
+		s.note("left out %s of findings from before the lab's far horizon, which it would drop; to send them, first end or raise its total",
+			terminal.Plural(int64(read.Lapsed), "claim"))
+	}
 	for _, problem := range read.Problems {
 		s.note("damaged: %s", problem)
 	}

@@ -27,7 +27,7 @@ func TestSalvageGetsPastABadBitOrSectorInAnyOneFile(t *testing.T) {
 	salvages := func(t *testing.T, fs disk.FS, mostLost int) {
 		o, sent := w.asNode(fs), map[claim.ID]int{}
 		o.PendingBytes = 8 << 10 // too little for the chain
-		report, err := Salvage(t.Context(), o, func(id claim.ID, _ claim.Block) error { sent[id]++; return nil })
+		report, err := Salvage(t.Context(), o, 0, func(id claim.ID, _ claim.Block) error { sent[id]++; return nil })
 		must(t, err)
 		lost := len(slices.DeleteFunc(slices.Clone(claims), func(m *made) bool { return sent[m.id] == 1 }))
 		if lost > mostLost {
@@ -51,5 +51,30 @@ func TestSalvageGetsPastABadBitOrSectorInAnyOneFile(t *testing.T) {
 				salvages(t, withBadSector(t, sound.Kill(), path, bit/8), 30) // as many as two pages hold
 			})
 		}
+	}
+}
+
+// The lab may have resolved any of these since, and dropped the resolve with the rest.
+func TestSalvageLeavesOutTheFindingsThatTheFarHorizonHasPassed(t *testing.T) {
+	w, fs := newWorld(t, 1, 4), disktest.New()
+	fixed, absent := w.observe(0, "fixed"), w.observe(0, "absent")
+	lapsed := []*made{fixed, w.observe(1, "fixed"), w.relay(2, fixed), w.derive(0, "concluded", fixed)}
+	w.observe(0, "live")
+	w.retract(0, w.observe(0, "retracted"))
+	w.resolve(1, w.observe(1, "beneath"))
+	between, awaited := w.derive(0, "between", w.observe(0, "beneath")), w.observe(0, "awaited")
+	far := w.now()
+	w.observe(1, "live")
+	w.derive(0, "young", between)
+	w.derive(0, "pending", awaited, absent)
+	held := slices.DeleteFunc(slices.Clone(w.claims), func(m *made) bool { return m == absent })
+	s := open(t, w.asNode(fs))
+	ingest(t, s, held...)
+	must(t, s.Close())
+	sent := map[claim.ID]bool{}
+	report, err := Salvage(t.Context(), w.asNode(fs), far, func(id claim.ID, _ claim.Block) error { sent[id] = true; return nil })
+	w.equal("how many were left out", []any{report.Lapsed, err}, []any{uint64(len(lapsed)), nil})
+	for _, m := range held {
+		w.equal("whether a claim about "+m.Subject+" was sent", sent[m.id], !slices.Contains(lapsed, m))
 	}
 }

@@ -30,6 +30,8 @@ import (
 type Report struct {
 	Claims, Pending uint64
 	Problems        []string
+	// Lapsed counts the claims that Salvage has left out.
+	Lapsed uint64
 }
 
 const mostProblems = 100

@@ -11,8 +11,9 @@ import (
 type Survivor struct {
 	Name    string
 	Records [][]byte
-	// Each calls fn with its accepted claims, parents first, and then with its pending ones.
-	Each func(fn func(claim.ID, claim.Block) error) error
+	// Each calls fn with its accepted claims, parents first, and then with its pending ones. Far is the lab's far horizon, or 0.
+	// It leaves out the findings that this has passed whole, since the lab may have dropped their resolves.
+	Each func(far uint64, fn func(claim.ID, claim.Block) error) error
 }
 
 // Salvaged counts what a node made of a Survivor.
@@ -35,7 +36,11 @@ func Salvage(ctx context.Context, node *client.Client, from Survivor, onRefusal 
 			}
 			return h.place(ctx, earliest, latest)
 		}}
-		if err = from.Each(func(id claim.ID, b claim.Block) error { return sender.add(ctx, id, b) }); err == nil {
+		far := uint64(0)
+		if start.FarHorizon != nil {
+			far = uint64(start.FarHorizon.UnixMicro())
+		}
+		if err = from.Each(far, func(id claim.ID, b claim.Block) error { return sender.add(ctx, id, b) }); err == nil {
 			err = sender.flush(ctx)
 		}
 		h.sentAll = err == nil
