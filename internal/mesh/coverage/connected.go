@@ -27,7 +27,8 @@ type owed struct {
 	lostAt       time.Duration
 	// leftAt is when a permanent node last left the roster, or may have.
 	leftAt time.Duration
-	// newDiskAt is when this node last heard that another had begun to owe.
+	// newDiskAt is when this node last heard that another had begun to owe, less the blur of a watermark. No disk is drained,
+	// replaced and heard of again in that time, and a new lab would otherwise wait for one more round of heartbeats.
 	newDiskAt time.Duration
 }
 
@@ -69,6 +70,14 @@ func (t *Table) leftOut(now time.Duration, self bool) (owing, together int, mach
 
 // Owes reports whether this node's log may lack claims that it has acknowledged, and that some other node holds.
 func (t *Table) Owes() bool { return t.owes }
+
+// HoldsAcknowledged reports whether this node's log has all that a rank had acknowledged by a moment, on any disk that it has had.
+func (t *Table) HoldsAcknowledged(rank int, by time.Duration) bool {
+	if rank == t.roster.Rank {
+		return t.Trusted() && !t.Unproven() && !t.owes && !t.mayOwe
+	}
+	return t.Counted(rank) >= by && !t.entries[rank].mayOwe
+}
 
 // owedSince is the moment as of which this node must hold the others' logs. One that has left, or has a new disk,
 // may have drained its copy to any.
