@@ -1,0 +1,188 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/counting"
+	"tallowreach.example/echomem/internal/disk/disktest"
+)
+
+// One store makes cuts, and its twin keeps everything. Resolves list any of the sightings, dropped or not, and some are retracted.
+func TestAFindingThatStaysIsAsOpenAsIfNothingHadExpired(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, 4)
+		cut, whole := w.open(disktest.New()), w.open(disktest.New())
+		publish := func(m *made) *made {
+			ingest(t, cut, m)
+			ingest(t, whole, m)
+			return m
+		}
+		first := publish(w.report(1, "", 0))
+		sightings, resolves := []*made{first}, []*made(nil)
+		for range 40 {
+			for range 3 {
+				sightings = append(sightings, publish(w.report(1, "", 0)))
+			}
+			sweep := sweepTo(w.now(), 2)
+			publish(w.relay(2, first))
+			collect(t, cut, sweep)
+			listed := []*made{first}
+			for _, m := range sightings[1:] {
+				if w.rng.IntN(len(sightings)) > 0 {
+					listed = append(listed, m)
+				}
+			}
+			resolves = append(resolves, publish(w.resolveListing(3, listed...)))
+			if w.rng.IntN(2) == 0 {
+				publish(w.retract(3, pick(w.rng, resolves...)))
+			}
+			got, _, err := cut.Finding(first.Finding())
+			must(t, err)
+			want, _, err := whole.Finding(first.Finding())
+			must(t, err)
+			w.equal("the open count", got.OpenCount, want.OpenCount)
+		}
+		w.equal("some relays went", cut.Stats().Claims < whole.Stats().Claims, true)
+	})
+}
+
+func TestOnlyACutBelowLevel6ThinsSightings(t *testing.T) {
+	for level, stays := range map[uint64]bool{5: false, 6: true} {
+		w := newWorld(t, 1, 4)
+		s := w.open(disktest.New())
+		first, middle, last := w.report(1, "", 0), w.report(1, "", 0), w.report(1, "", 0)
+		relay := w.relay(2, middle)
+		sweep := sweepTo(w.now(), 2)
+		sweep.Level = level
+		w.relay(2, first)
+		ingest(t, s, w.claims...)
+		collect(t, s, sweep)
+		w.holds(s, "the ends", true, first, last)
+		w.holds(s, fmt.Sprint("the one between, at level ", level), stays, middle)
+		w.holds(s, "an old relay", false, relay)
+	}
+}
+
+// A cut may have to count a hot finding, but it holds only its fold.
+func TestACutDoesNotLoadAllOfALargeFinding(t *testing.T) {
+	const runs = 6000
+	for _, how := range []string{"joined", "resolved"} {
+		w := newWorld(t, 1, 4).withLinks()
+		w.largeAfter = 64
+		s := openPlain(t, w.options(disktest.New()))
+		old := w.saw(0, "x", "")
+		w.saw(0, "x", "")
+		w.saw(0, "x", "")
+		if how == "joined" {
+			w.saw(0, "y", "")
+			w.link(1, "x", "y")
+		} else {
+			w.make(w.enrolments[2], claim.Claim{Kind: claim.Resolve}, old)
+		}
+		sweep := sweepTo(w.now(), 2)
+		for i := range runs {
+			w.saw(0, "x", fmt.Sprint("job ", i))
+		}
+		ingest(t, s, w.claims...)
+		before, marked := liveHeap(), 0
+		sweep.Collector, sweep.Meanwhile = new(any), func() { marked = liveHeap() }
+		must(t, DropOnly(t.Context(), s, sweep))
+		if marked > before+100*runs {
+			t.Errorf("the marking of a %s finding holds %d bytes for each run", how, (marked-before)/runs)
+		}
+	}
+}
+
+// keepsTheSameEitherWay wants the same to stay, whether some claims come before the marking or after it, and that to include some others.
+func (w *world) keepsTheSameEitherWay(t *testing.T, sweep Sweep, needed []*made, publish func()) {
+	old := len(w.claims)
+	publish()
+	early, late := w.open(disktest.New()), w.open(disktest.New())
+	ingest(t, late, w.claims...)
+	collect(t, late, sweep)
+	ingest(t, early, w.claims[:old]...)
+	sweep.Meanwhile = func() { ingest(t, early, w.claims[old:]...) }
+	collect(t, early, sweep)
+	w.equal("what stays, if the last came after the marking", left(t, early, sweep), left(t, late, sweep))
+	w.holds(early, "what is needed", true, needed...)
+}
+
+// Two witnesses are copies only of a third member's runs, so they count 2 once it has left.
+func (w *world) copiersOf(subject string) (witnesses []*made) {
+	w.saw(0, subject, "one")
+	w.saw(0, subject, "two")
+	w.link(1, "y", "z")
+	return []*made{w.saw(2, "y", "one"), w.saw(3, "z", "two")}
+}
+
+// star links so many subjects to one.
+func (w *world) star(hub string, subjects int) (links []*made) {
+	for i := range subjects {
+		links = append(links, w.link(1, hub, fmt.Sprint(hub, " ", i)))
+	}
+	return links
+}
+
+func TestALinkThatIsRetractedAfterTheMarkingLosesNoConfirmedBug(t *testing.T) {
+	for _, oversized := range []bool{false, true} {
+		w := newWorld(t, 1, 4).withLinks()
+		witnesses := w.copiersOf("x")
+		w.link(1, "between", "y") // which has no finding
+		link := w.link(1, "between", "x")
+		if oversized {
+			w.star("x", counting.MostJoined)
+		}
+		w.keepsTheSameEitherWay(t, sweepTo(w.now(), 2), witnesses, func() { w.retract(1, link) })
+	}
+}
+
+func TestAnOversizedGroupKeepsItsLinksWhateverComesAfterTheMarking(t *testing.T) {
+	for name, c := range map[string]struct {
+		size    int
+		publish func(w *world)
+	}{
+		"a sighting":                          {counting.MostJoined + 1, func(w *world) { w.observe(2, "hub 0") }},
+		"a link to a subject that stays":      {counting.MostJoined + 1, func(w *world) { w.observe(2, "new"); w.link(1, "new", "hub 0") }},
+		"the links that make it oversized":    {counting.MostJoined - 8, func(w *world) { w.observe(2, "hub 0"); w.star("hub 1", 16) }},
+		"a sighting beyond a link that parts": {counting.MostJoined + 1, func(w *world) { w.retract(1, w.link(1, "new", "hub 0")); w.observe(2, "new") }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 4).withLinks()
+			links := w.star("hub", c.size)
+			w.keepsTheSameEitherWay(t, sweepTo(w.now(), 2), links, func() { c.publish(w) })
+		})
+	}
+}
+
+func TestAKeptVerdictKeepsTheLinksOfAnOversizedGroup(t *testing.T) {
+	for level, stay := range map[uint64]bool{5: false, 6: true} {
+		w := newWorld(t, 1, 4).withLinks()
+		s, links := w.open(disktest.New()), w.star("hub", counting.MostJoined+1)
+		w.observe(2, "hub 0")
+		sweep := sweepTo(w.now(), 2)
+		sweep.Level, sweep.Policy.KeepVerdict = level, "exploitable"
+		ingest(t, s, w.claims...)
+		collect(t, s, sweep)
+		w.holds(s, fmt.Sprint("the other links, at level ", level), stay, links[1:]...)
+	}
+}
+
+// The second witness only repeats the run beneath an early conclusion, which the finding's latest steps do not show.
+func TestALargeFindingIsCountedWithItsConclusions(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	w.largeAfter = 8
+	s, conclusion := w.open(disktest.New()), w.infer(0, w.logs(0, "one", "two", "three")...)
+	for range 1 << 16 {
+		w.relay(2, conclusion)
+	}
+	for range 10 {
+		w.report(0, "", 0)
+	}
+	w.report(1, "two", 0)
+	ingest(t, s, w.claims...)
+	f, _, err := s.Finding(exploitableX)
+	w.equal("the count", []any{f.Count, err}, []any{1, nil})
+	w.equal("what the cut keeps", collect(t, s, sweepTo(w.now(), 2)).Kept, uint64(0))
+}
