@@ -259,8 +259,7 @@ func (r *ranking) countAtFirstPage(finding uint64) (int, error) {
 func (r *ranking) checkUnchanged(s *Stage) error {
 	retractions, _, err := r.retractionsBetween(r.at.Claims, r.Head.Claims, 1)
 	changed := len(retractions) > 0 || s.Head.LastStep >= r.at.Claims || r.HasGapAfter(ledger.Mark{Claims: r.at.Claims})
-	changed = changed || s.Head.Floor >= r.at.Claims && r.hasHadTotal()
-	if err == nil && (changed || r.records.Withdrawals != r.SignerTable.Applied()) {
+	if err == nil && (changed || r.hasHadTotal() || r.records.Withdrawals != r.SignerTable.Applied()) {
 		return ErrBadCursor
 	}
 	return err
