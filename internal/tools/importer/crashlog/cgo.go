@@ -16,7 +16,7 @@ type signalSite struct {
 var (
 	signalPC = pattern.Lazy(`(?:\bPC=|\[signal SIG.* pc=)(0x[0-9a-f]+)`)
 
-	errAbortInC = errors.New("C code aborted beneath cgo, and Go prints no frame of it to name the fault by; build with -asan and run with ASAN_OPTIONS=handle_abort=1, or publish it with `echomem observe`")
+	errAbortInC = errors.New("the C code aborted beneath cgo, and Go prints no frame of it to name the fault by; build with -asan and run with ASAN_OPTIONS=handle_abort=1, or publish it with `echomem observe`")
 )
 
 // take reads a line between Go's heading and its first goroutine.
