@@ -22,7 +22,7 @@ type Feed struct {
 	// First is the position of Items[0] in the stream, from 0.
 	First int       `json:"first"`
 	Items FeedItems `json:"items"`
-	// Drained says that the stream was still open, and silent, after the audit.
+	// Drained says that the stream was still open after the audit, and had caught up or stood still.
 	Drained bool `json:"drained,omitempty"`
 }
 

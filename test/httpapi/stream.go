@@ -38,15 +38,21 @@ func (c Client) Stream(ctx context.Context, path, lastID string) (*Stream, error
 }
 
 // Next returns the data of the next whole event.
-func (s *Stream) Next() ([]byte, error) {
+func (s *Stream) Next() (data []byte, err error) {
+	for data == nil && err == nil {
+		data, err = s.Message()
+	}
+	return data, err
+}
+
+// Message is Next, but it also returns after a heartbeat or a bare id, with no data.
+func (s *Stream) Message() ([]byte, error) {
 	var data []byte
 	for id := s.LastID; s.lines.Scan(); {
 		line := s.lines.Bytes()
 		if len(line) == 0 {
 			s.LastID = id
-			if data != nil {
-				return data[:len(data)-1], nil
-			}
+			return bytes.TrimSuffix(data, []byte("\n")), nil
 		}
 		field, value, _ := bytes.Cut(line, []byte(":"))
 		switch value = bytes.TrimPrefix(value, []byte(" ")); string(field) {

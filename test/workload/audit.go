@@ -73,7 +73,7 @@ func (r *Run) Audit(audit Audit) {
 			}
 			return collected(expected, Statuses(context.Background(), nodes, 0))
 		}
-		if r.feeds.drain(func() bool { return agreement.Attempt == maxAudits || !overtaken() }) {
+		if r.feeds.drain(audit.Gone, func() bool { return agreement.Attempt == maxAudits || !overtaken() }) {
 			break
 		}
 	}

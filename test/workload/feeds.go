@@ -19,12 +19,16 @@ import (
 type feeds struct {
 	recorder  *history.Recorder
 	stop      context.CancelFunc
-	followers sync.WaitGroup
+	followers []*follower
+	running   sync.WaitGroup
 	streams   atomic.Int64
 	lastHeard atomic.Int64 // a history.Time: the latest event or new connection
-	// silence is how long the streams must be silent for a drain to end, and draining says that one has begun.
+	lastMoved atomic.Int64 // likewise, the latest new position
+	// silence is how long streams that have caught up must be silent for a drain to end, and draining says that one has begun.
 	silence  time.Duration
 	draining atomic.Bool
+	// patience is how long a drain waits for streams that have not caught up, once none moves.
+	patience time.Duration
 	// recording is locked while no event may be recorded.
 	recording sync.RWMutex
 }
@@ -32,52 +36,32 @@ type feeds struct {
 func followFeeds(config Config, links bool, recorder *history.Recorder) *feeds {
 	followed := without(config.Nodes, config.Unfollowed)
 	ctx, stop := context.WithCancel(context.Background())
-	f := &feeds{recorder: recorder, stop: stop, silence: 1500 * time.Millisecond}
+	f := &feeds{recorder: recorder, stop: stop, silence: 1500 * time.Millisecond, patience: auditTimeout}
 	if config.Pager != nil {
 		f.page(ctx, config.Pager, followed, rand.New(rand.NewPCG(config.Seed, 7)))
 	}
 	for _, node := range spread(followed, config.Feeds) {
-		f.follow(ctx, &follower{feeds: f, node: node, op: history.Followed, path: "/v1/feed"})
+		f.follow(ctx, &follower{feeds: f, node: node, op: history.Followed})
 	}
 	for _, node := range spread(followed, config.Watches) {
-		path := "/v1/watch?min_count=" + strconv.Itoa(history.Threshold)
-		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path})
+		f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched})
 		if config.Resolves {
-			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path + "&open=true", open: true})
+			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, open: true})
 		}
 		if links {
-			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, path: path + "&joined=true", joined: true})
+			f.follow(ctx, &follower{feeds: f, node: node, op: history.Watched, joined: true})
 		}
 	}
 	return f
 }
 
 func (f *feeds) follow(ctx context.Context, follower *follower) {
-	f.followers.Go(func() {
+	f.followers = append(f.followers, follower)
+	f.running.Go(func() {
 		for ; ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
 			follower.connect(ctx)
 		}
 	})
-}
-
-// drain waits until all feeds have been silent for a while. It then stops following if mayEnd says so, and reports whether it has.
-// What they have recorded in that case is all from before mayEnd was called.
-func (f *feeds) drain(mayEnd func() bool) bool {
-	f.draining.Store(true)
-	for give := time.Now().Add(auditTimeout); time.Now().Before(give); time.Sleep(100 * time.Millisecond) {
-		if history.Now().Sub(history.Time(f.lastHeard.Load())) > f.silence {
-			break
-		}
-	}
-	f.recording.Lock()
-	if !mayEnd() {
-		f.recording.Unlock()
-		return false
-	}
-	f.stop()
-	f.recording.Unlock()
-	f.followers.Wait()
-	return true
 }
 
 // ended waits for a drain that is deciding, and reports whether the following is over.
@@ -92,51 +76,104 @@ type follower struct {
 	*feeds
 	node   httpapi.Node
 	op     history.Op
-	path   string
 	open   bool         // it is a watch that goes by the open count
 	joined bool         // or by the joined one
-	lastID string       // empty where there is nothing to resume
 	feed   history.Feed // the stretch not yet recorded
+
+	// mu guards the rest, and a pager's node, from a drain. Only the follower itself writes them.
+	mu       sync.Mutex
+	lastID   string          // empty where there is nothing to resume
+	standing map[string]bool // the findings that a watch has last reported as standing
+}
+
+func (f *follower) path() string {
+	if f.op == history.Watched {
+		return "/v1/watch?" + f.threshold()
+	}
+	return "/v1/feed"
+}
+
+// threshold is the query of a watch, and of the list of what stands for it.
+func (f *follower) threshold() string {
+	query := "min_count=" + strconv.Itoa(history.Threshold)
+	if f.open {
+		return query + "&open=true"
+	} else if f.joined {
+		return query + "&joined=true"
+	}
+	return query
 }
 
 // connect records events until the connection ends.
 func (f *follower) connect(ctx context.Context) {
 	agent, _ := unrevoked(ctx, f.node, "/v1/status")
-	stream, err := f.node.As(agent).Stream(ctx, f.path, f.lastID)
+	stream, err := f.node.As(agent).Stream(ctx, f.path(), f.lastID)
 	if err != nil {
 		return
 	}
 	defer stream.Close()
 	if stream.Code == http.StatusGone {
-		f.lastID = ""
+		f.heard("", nil)
 	}
 	if stream.Code != http.StatusOK {
 		return
 	}
 	if f.lastID == "" {
-		f.feed = history.Feed{Stream: int(f.streams.Add(1)), Opened: history.Now()}
-		if f.op == history.Watched {
-			f.feed.MinCount, f.feed.Open, f.feed.Joined = history.Threshold, f.open, f.joined
-		}
+		f.begin()
 	}
-	for seen := history.Now(); ; {
-		f.lastHeard.Store(int64(seen))
-		data, err := stream.Next()
-		f.lastID, seen = stream.LastID, history.Now()
-		item := history.FeedItem{Seen: seen}
-		if f.ended(ctx) || err != nil || decodeItem(data, &item) != nil {
+	f.lastHeard.Store(int64(history.Now()))
+	for {
+		data, err := stream.Message()
+		item := history.FeedItem{Seen: history.Now()}
+		undecodable := data != nil && decodeItem(data, &item) != nil
+		if f.ended(ctx) || err != nil || undecodable {
+			f.heard(stream.LastID, nil)
 			f.feed.Drained = ctx.Err() != nil
 			f.flush()
 			return
+		}
+		if data == nil {
+			f.heard(stream.LastID, nil)
+			continue
 		}
 		if f.open {
 			item.Count = item.OpenCount
 		} else if f.joined {
 			item.Count = item.JoinedCount
 		}
-		if f.feed.Items = append(f.feed.Items, item); len(f.feed.Items) == 1000 {
+		if f.heard(stream.LastID, &item); len(f.feed.Items) == 1000 {
 			f.flush()
 		}
+	}
+}
+
+// heard notes the stream's position, and the event that came with it, if any.
+func (f *follower) heard(id string, item *history.FeedItem) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if id != f.lastID {
+		f.lastID = id
+		f.lastMoved.Store(int64(history.Now()))
+	}
+	if item == nil {
+		return
+	}
+	f.lastHeard.Store(int64(item.Seen))
+	f.feed.Items = append(f.feed.Items, *item)
+	if item.Fell {
+		delete(f.standing, item.ID)
+	} else if f.op == history.Watched {
+		f.standing[item.ID] = true
+	}
+}
+
+// begin starts the record of a stream that has told nothing yet.
+func (f *follower) begin() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.feed, f.standing = history.Feed{Stream: int(f.streams.Add(1)), Opened: history.Now()}, map[string]bool{}
+	if f.op == history.Watched {
+		f.feed.MinCount, f.feed.Open, f.feed.Joined = history.Threshold, f.open, f.joined
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"tallowreach.example/echomem/test/httpapi"
 )
 
-// pagerSilence is how long a pager must be silent to count as drained. A fall takes 5 s.
+// pagerSilence is how long a pager that has caught up must be silent to count as drained. A fall takes 5 s.
 const pagerSilence = 12 * time.Second
 
 // Pager runs `echomem watch --state --open` beside the load. Every few seconds it is killed, and started on a node that is drawn at random.
@@ -30,12 +30,15 @@ type pager struct {
 }
 
 func (f *feeds) page(ctx context.Context, config *Pager, nodes []httpapi.Node, rng *rand.Rand) {
-	p := &pager{Pager: config, follower: follower{feeds: f, op: history.Watched}}
-	p.feed = history.Feed{Stream: int(f.streams.Add(1)), Opened: history.Now(), MinCount: history.Threshold, Open: true, Paged: true}
-	f.silence = pagerSilence
-	f.followers.Go(func() {
+	p := &pager{Pager: config, follower: follower{feeds: f, op: history.Watched, open: true}}
+	p.begin()
+	p.feed.Paged = true
+	f.silence, f.followers = pagerSilence, append(f.followers, &p.follower)
+	f.running.Go(func() {
 		for ctx.Err() == nil {
+			p.mu.Lock()
 			p.node = nodes[rng.IntN(len(nodes))]
+			p.mu.Unlock()
 			p.run(ctx, time.Duration(rng.Int64N(int64(12*time.Second))))
 			p.feed.Drained = ctx.Err() != nil
 			p.flush()
@@ -70,7 +73,7 @@ func (p *pager) run(ctx context.Context, while time.Duration) {
 			continue
 		}
 		report.Seen, report.Count = history.Now(), report.OpenCount
-		p.reports, p.feed.Items = report.Number, append(p.feed.Items, report.FeedItem)
-		p.lastHeard.Store(int64(report.Seen))
+		p.reports = report.Number
+		p.heard("", &report.FeedItem)
 	}
 }
