@@ -78,4 +78,4 @@ A model that had not written it tried it on real nodes, and found no wrong answe
 The checker's load seldom has equal dates, so it shows that names close what they should, and says little of what they leave open.
 
 `none-in-many-falls` failed once, at a load of 110 on 32 cores. A joined watch was 37 s behind, with pauses of up to 6 s, and the audit takes 1.5 s of silence for the end.
-It had read 535 events, and a replay of that node's store gave all 551. The audit still goes by that silence.
+It had read 535 events, and a replay of that node's store gave all 551. The audit [now waits until each stream has caught up](../bugs/12850-the-audit-took-silence-for-the-end-of-a-watch.md).
