@@ -61,6 +61,7 @@ func TestOneOfTwoIsNeitherReadyNorConfirmed(t *testing.T) {
 func TestAWipedNodeIsReadyOnlyOnceItHoldsEverything(t *testing.T) {
 	t.Parallel()
 	l := newLab(t, 3)
+	l.keepPlain = func() bool { return true } // or a slow run packs the claims, until their ids are a third of what is received
 	l.start(l.nodes...)
 	l.nodes[2].publish(6000, 500)
 	l.agree(6000, l.nodes...)

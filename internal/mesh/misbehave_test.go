@@ -19,6 +19,9 @@ import (
 	"tallowreach.example/echomem/internal/release"
 )
 
+// roguePatience is how long a rogue waits for the node.
+const roguePatience = 30 * time.Second
+
 // rogue is a link on which the test speaks for an enrolled node.
 type rogue struct {
 	*node
@@ -47,7 +50,7 @@ func (n *node) call(to *node, registry *identity.Registry) *rogue {
 		return nil
 	}
 	n.lab.t.Cleanup(func() { _ = conn.NetConn().Close() })
-	n.lab.must(conn.SetDeadline(time.Now().Add(30 * time.Second)))
+	n.lab.must(conn.SetDeadline(time.Now().Add(roguePatience)))
 	return &rogue{n, conn}
 }
 
@@ -113,6 +116,31 @@ func (r *rogue) keepTalking() {
 			_, err = r.conn.Write(frameOf(&wire.Records{}))
 		}
 	}()
+}
+
+// answer takes part in the node's own pull, as a peer that holds so much.
+func (r *rogue) answer(compare *wire.Compare, held *reconcile.Memory, first *wire.Heartbeat) {
+	answer, err := held.Tree().Answer(compare.Request)
+	r.lab.must(err)
+	compared := &wire.Compared{Answer: answer}
+	if compare.First {
+		compared.Heartbeat = first
+	}
+	r.send(compared)
+}
+
+// nextSupply returns how many blocks the next Supply has. It answers the node's own pulls, one of which would otherwise end the link.
+func (r *rogue) nextSupply() (blocks int, err error) {
+	r.lab.must(r.conn.SetDeadline(time.Now().Add(roguePatience)))
+	for blocks == 0 && err == nil {
+		var message wire.Message
+		message, err = r.read()
+		if compare, ok := message.(*wire.Compare); ok {
+			r.answer(compare, reconcile.NewMemory(), &wire.Heartbeat{})
+		}
+		blocks = r.blocksIn(message)
+	}
+	return blocks, err
 }
 
 func await[M wire.Message](r *rogue) M {
@@ -284,13 +312,7 @@ func TestFalseFingerprintsAndWithholding(t *testing.T) {
 				message, err := r.read()
 				l.must(err)
 				if compare, ok := message.(*wire.Compare); ok {
-					answer, err := invented.Tree().Answer(compare.Request)
-					l.must(err)
-					compared := &wire.Compared{Answer: answer}
-					if compare.First {
-						compared.Heartbeat = &wire.Heartbeat{Echo: math.MaxInt64, Ready: true, Ages: []byte{1, 1, 1}}
-					}
-					r.send(compared)
+					r.answer(compare, invented, &wire.Heartbeat{Echo: math.MaxInt64, Ready: true, Ages: []byte{1, 1, 1}})
 				} else if _, ok := message.(*wire.Fetch); ok {
 					break
 				}
@@ -363,21 +385,23 @@ func TestAFetchEndsThePeersPullOnAnotherLink(t *testing.T) {
 		r = enrolled.open(honest[0], wire.Repair)
 		r.keepTalking()
 		r.send(&everything)
-		return r, r.blocksIn(await[*wire.Supply](r))
+		supplied, err := r.nextSupply()
+		l.must(err)
+		return r, supplied
+	}
+	takeTheRest := func(r *rogue, supplied int) (err error) {
+		for blocks := 0; supplied < len(ids) && err == nil; supplied += blocks {
+			r.send(&wire.Taken{})
+			blocks, err = r.nextSupply()
+		}
+		return err
 	}
 	former, suppliedBefore := fetch()
-	latter, supplied := fetch()
-	for supplied < len(ids) {
-		latter.send(&wire.Taken{})
-		supplied += latter.blocksIn(await[*wire.Supply](latter))
-	}
-	for message, err := former.read(); err == nil; message, err = former.read() {
-		if suppliedBefore += former.blocksIn(message); suppliedBefore == len(ids) {
-			t.Fatal("both pulls were served")
-		}
-		if former.blocksIn(message) > 0 {
-			former.send(&wire.Taken{})
-		}
+	l.must(takeTheRest(fetch()))
+	if err := takeTheRest(former, suppliedBefore); err == nil {
+		t.Fatal("both pulls were served")
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the first link stayed open")
 	}
 }
 
