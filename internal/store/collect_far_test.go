@@ -15,6 +15,7 @@ func TestAFarHorizonChangesNoStatusAndLeavesALiveFindingItsWitnesses(t *testing.
 		w := newWorld(t, seed, []int{3, 12, 80}[seed%3])
 		s, sweep := w.open(disktest.New()), sweepTo(0, uint32(seed%4))
 		sweep.Policy.Witnesses = pick[uint32](w.rng, 1, 2, 8)
+		sweep.Level = levelOf(seed)
 		var gone []*made
 		for range 6 {
 			sweep.Far, sweep.Horizon = sweep.Horizon, w.now()
@@ -126,4 +127,37 @@ func (w *world) wantTheSameKeysSpent(before, after *Store, m *made) {
 		_, is, err := after.reads().Withdrawn(m.by.Origin, findingOf(m), key)
 		w.equal("whether a key is spent", []any{is, err}, []any{was, nil})
 	}
+}
+
+// withTotal is a lab that has had one.
+type withTotal struct{ *world }
+
+func (withTotal) HasHadTotal() bool { return true }
+
+// The marking has prepared the finding before the list begins, and only the drop lowers its count.
+func TestATotalsDropEndsAListByCount(t *testing.T) {
+	w := newWorld(t, 1, 12)
+	options := w.options(disktest.New())
+	options.Signers = withTotal{w}
+	s := open(t, options)
+	for by := range 6 {
+		w.observe(by, "old")
+	}
+	sweep := w.sweepPast()
+	w.observe(0, "old")
+	for by := range 4 {
+		w.observe(by, "young")
+	}
+	ingest(t, s, w.claims...)
+	query := FindingQuery{ByCount: true, Limit: 1}
+	sweep.Meanwhile = func() {
+		ingest(t, s, w.observe(0, "since"))
+		_, next, err := s.Findings(t.Context(), query)
+		must(t, err)
+		query.After = next
+	}
+	collect(t, s, sweep)
+	query.Limit = 10
+	_, _, err := s.Findings(t.Context(), query)
+	w.equal("the next page", err, ErrBadCursor)
 }
