@@ -5,6 +5,6 @@ A model found this on nine real nodes. With 70,000 claims waiting on each, a cha
 Rounds of [loans to the root](7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md) are spaced by 1 ms for each waiting claim. That gap was fixed when a round became wanted, so it stayed minutes long after the pool had shrunk to the chain alone.
 Now only that moment is kept, and the gap follows the pool's present size.
 
-`TestAChainIsLentOnceTheRestOfALargePoolHasGone` in the simulation did not agree in 30 s before, and now takes 10.
+`TestAChainIsLentOnceTheRestOfALargePoolHasGone` in the simulation fails without it on seeds 1 and 2. The chain now follows the rest in about 4 s.
 
 Topic: The mesh

@@ -93,7 +93,9 @@ func TestAChainIsLentOnceTheRestOfALargePoolHasGone(t *testing.T) {
 	w.all[0].kill()
 	w.all[0].start()
 	w.run(10 * time.Second)
+	beforeChain := len(w.claims)
 	w.relay(first, 2000, near)
 	w.heal()
-	w.converge(30 * time.Second)
+	w.within(45*time.Second, "all but the chain everywhere", w.agreeOn(beforeChain))
+	w.converge(15 * time.Second)
 }
