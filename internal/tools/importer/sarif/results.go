@@ -255,7 +255,7 @@ func (r *runReader) read(res *result, out *Result, id *identity) (first spot, er
 			return first, errRepeating
 		}
 	}
-	out.Tool, out.Severity = r.tool, res.severity(rule)
+	out.Tool, out.Severity = r.tool, r.run.severityOf(res, rule)
 	out.Body = r.body(message, res, rule, first.path, aboutSecret)
 	return first, err
 }

@@ -29,9 +29,10 @@ type run struct {
 	} `json:"automationDetails"`
 	Properties  map[string]any `json:"properties"`
 	Invocations []struct {
-		ExecutionSuccessful any `json:"executionSuccessful"`
-		StartTimeUTC        any `json:"startTimeUtc"`
-		EndTimeUTC          any `json:"endTimeUtc"`
+		ExecutionSuccessful any            `json:"executionSuccessful"`
+		StartTimeUTC        any            `json:"startTimeUtc"`
+		EndTimeUTC          any            `json:"endTimeUtc"`
+		Overrides           jsontext.Value `json:"ruleConfigurationOverrides"`
 	} `json:"invocations"`
 	OriginalURIBaseIDs       map[string]artifactLocation `json:"originalUriBaseIds"`
 	VersionControlProvenance []struct {
@@ -47,7 +48,8 @@ type run struct {
 	WebRequests      []webRequest      `json:"webRequests"`
 	Results          resultList        `json:"results"`
 
-	report []byte // in which the results lie
+	report []byte                 // in which the results lie
+	levels map[overriddenRule]any // built on first use
 }
 
 type component struct {
@@ -83,17 +85,14 @@ type messageString struct {
 }
 
 type result struct {
-	RuleID    string `json:"ruleId"`
-	RuleIndex *int   `json:"ruleIndex"`
-	Rule      struct {
-		reference
-		ID            string    `json:"id"`
-		ToolComponent reference `json:"toolComponent"`
-	} `json:"rule"`
-	Kind          string `json:"kind"`
-	Level         any    `json:"level"`
-	Properties    rated  `json:"properties"`
-	BaselineState string `json:"baselineState"`
+	RuleID        string               `json:"ruleId"`
+	RuleIndex     *int                 `json:"ruleIndex"`
+	Rule          ruleReference        `json:"rule"`
+	Kind          string               `json:"kind"`
+	Level         any                  `json:"level"`
+	Properties    optional[rated]      `json:"properties"`
+	Provenance    optional[provenance] `json:"provenance"`
+	BaselineState string               `json:"baselineState"`
 	Suppressions  []struct {
 		Status string `json:"status"`
 	} `json:"suppressions"`
@@ -145,6 +144,12 @@ type webRequest struct {
 type reference struct {
 	Index *int   `json:"index"`
 	GUID  string `json:"guid"`
+}
+
+type ruleReference struct {
+	reference
+	ID            string    `json:"id"`
+	ToolComponent reference `json:"toolComponent"`
 }
 
 type message struct {
