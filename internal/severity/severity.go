@@ -31,6 +31,9 @@ func (l Level) Append(body string) string {
 	return body + label + names[l]
 }
 
+// WildWrite is what a sanitizer says of a write that misses every red zone, whose subject has only the signal.
+const WildWrite = "The signal is caused by a WRITE memory access."
+
 // faults has the kinds of fault that are more or less grave than other crashes, as an import spells them.
 var faults = map[string]Level{
 	"WRITE": Critical, "heap-use-after-free": Critical, "use-after-free": Critical, "double-free": Critical, "bad-free": Critical,
@@ -47,7 +50,7 @@ func Of(subject, verdict, body string) Level {
 			return Level(level)
 		}
 	}
-	if verdict == "exploitable" {
+	if verdict == "exploitable" || strings.Contains(body, WildWrite) {
 		return Critical
 	}
 	level := Low

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/severity"
 )
 
 func TestEvidenceIsReadOnceItsLogHasEnded(t *testing.T) {
@@ -36,5 +37,28 @@ func TestADryRunListsEveryRequest(t *testing.T) {
 	})
 	if err != nil || strings.Count(listed, `"report":"sha256:`) != 2 || strings.Count(listed, `"key":"job"`) != 2 || strings.Contains(listed, "default_at") {
 		t.Errorf("it lists %s, %v", listed, err)
+	}
+}
+
+func TestAnImportedClaimHasItsReportsSeverity(t *testing.T) {
+	scan := func(rule, score string) string {
+		return `{"version": "2.1.0", "runs": [{"tool": {"driver": {"name": "T"}}, "results": [{"ruleId": "` + rule + `", "message": {"text": "m"}, "properties": {"security-severity": ` + score + `}}]}]}`
+	}
+	segv := func(access string) string {
+		return "==7==ERROR: AddressSanitizer: SEGV on unknown address 0x55af\n==7==The signal is caused by a " + access + " memory access.\n#0 0x51 in main /w/a.c:30\n"
+	}
+	for text, want := range map[string]severity.Level{
+		scan("double-free", "2"): severity.Low, scan("unused", "2"): severity.Low, scan("unused", "9"): severity.Critical,
+		segv("WRITE"): severity.Critical, segv("READ"): severity.High,
+	} {
+		source, err := Open("-", strings.NewReader(text), Options{Author: Mine, Project: "p"})
+		if err != nil || source.Total != 1 {
+			t.Fatal(source, err)
+		}
+		for item := range source.Items {
+			if r := item.observed; severity.Of(r.Subject, r.Verdict, r.Body) != want {
+				t.Errorf("%q with the body %q is not of level %d", r.Subject, r.Body, want)
+			}
+		}
 	}
 }

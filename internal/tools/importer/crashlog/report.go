@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/pattern"
+	"tallowreach.example/echomem/internal/severity"
 )
 
 const (
@@ -95,6 +96,7 @@ type report struct {
 	touched     bool  // other output has run into that frame's function
 	raisedAgain bool  // in Go, the goroutine that follows a quoted one has come
 	wild        bool  // the sanitizer has said that the program jumped to where it has no code
+	wildWrite   bool  // it has said that a write caused the signal
 	indent      int   // in Go, of the heading
 	recovered   bool  // Go's heading says that another panic follows
 	hangs       bool  // in Go, it is a deadlock or a time-out, in which the first goroutine may only wait for others
@@ -174,6 +176,9 @@ func (r *report) text(*frameCache) string {
 	}
 	if r.access != "" {
 		lines = append(lines, r.access)
+	}
+	if r.wildWrite {
+		lines = append(lines, severity.WildWrite)
 	}
 	stacks := r.faultsStacks(naming{})
 	for _, s := range slices.Concat(stacks[:min(len(stacks), maxStacks)], r.history) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tallowreach.example/echomem/internal/pattern"
+	"tallowreach.example/echomem/internal/severity"
 )
 
 // take reads a line that follows the heading, and reports whether it is a part of the report.
@@ -86,6 +87,7 @@ func (r *report) takeSanitizer(line string, cache *frameCache) bool {
 		return true
 	}
 	r.wild = r.wild || strings.Contains(line, "Maybe a wild jump") || strings.Contains(line, "pc points to the zero page")
+	r.wildWrite = r.wildWrite || len(r.stacks) == 0 && strings.Contains(line, severity.WildWrite)
 	afterFrame := r.afterFrame
 	// UBSan may print no stack, and no end to one. A frame that the tool wrote gives its place.
 	if isFrame && r.site != "" && !afterFrame && f.file == "" && f.module == "" {
