@@ -251,9 +251,10 @@ func (s *search) consider(finding uint64) (o option, free bool, err error) {
 	if hadTurn && len(s.rivals) > 0 {
 		here++
 	}
-	own, best := score(o.key, s.dealer.node), int64(0)
+	bug := keyOf(o.members[0])
+	own, best := score(bug, s.dealer.node), int64(0)
 	for _, rival := range s.rivals {
-		other := score(o.key, rival)
+		other := score(bug, rival)
 		if other > own {
 			o.rank++
 		}
@@ -283,9 +284,13 @@ func score(key uint32, node uint64) int64 {
 	return int64(hash.Uint64() >> 1)
 }
 
-// workersOn counts the other agents to which a candidate is left, and those of them that are on this node.
+// workersOn counts the other agents to which a candidate or a member of its group is left, and those of them that are on this node.
 func (s *search) workersOn(c *candidate) (workers, here int, err error) {
-	for _, o := range s.offers[c.key] {
+	var offers []knownOffer
+	for _, member := range c.members {
+		offers = append(offers, s.offers[keyOf(member)]...)
+	}
+	for _, o := range offers {
 		c.offeredAt = max(c.offeredAt, o.At)
 		if o.Agent == s.agent || !s.holds(o.offer) {
 			continue
@@ -325,6 +330,9 @@ func (s *search) takeDeferred() (soon bool, err error) {
 	s.deferred = nil
 	slices.SortFunc(deferred, option.compare)
 	for i := 0; i < len(deferred) && !s.full(); i++ {
+		if s.given[deferred[i].finding] {
+			continue
+		}
 		o, free, err := s.consider(deferred[i].finding) // it may be of an earlier round
 		if free && s.isDue(o) {
 			err = s.offer(o.candidate)
@@ -360,8 +368,11 @@ func (s *search) offer(c *candidate) error {
 	return err
 }
 
-// give adds a candidate to the answer, unless the agent is spared it.
+// give adds a candidate to the answer, unless the agent is spared it or has its bug already.
 func (s *search) give(c *candidate) (given bool, err error) {
+	if s.given[c.finding] {
+		return false, nil
+	}
 	if spared, err := s.backlog.spared(s.view, c, s.agent); spared || err != nil {
 		return false, err
 	}
@@ -369,8 +380,15 @@ func (s *search) give(c *candidate) (given bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	joined, err := c.findings(s.view)
+	if err != nil {
+		return false, err
+	}
+	for _, finding := range joined {
+		s.given[finding] = true
+	}
 	f, err := s.view.WholeFinding(&stage)
-	s.Findings, s.given[c.finding] = append(s.Findings, f), true
+	s.Findings = append(s.Findings, f)
 	s.bytes += f.Size()
 	return err == nil, err
 }
