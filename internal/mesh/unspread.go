@@ -19,12 +19,15 @@ import (
 // which no peer has been offered. It is the ids' prefixes, one after another. A damaged one names no claim.
 const unspreadName = "unspread"
 
+// unsharedName is a file of the same form, for the claims that package cuts has found overdue.
+const unsharedName = "unshared"
+
 // unspreadPoll is how soon the file goes once a peer has its claims.
 const unspreadPoll = 100 * time.Millisecond
 
-// unspreadFile is that file.
+// unspreadFile is either file.
 //
-// Invariant: a claim is flushed to it before its agent is told that it has one copy, unless the disk refuses.
+// Invariant: a claim is flushed to the first before its agent is told that it has one copy, unless the disk refuses.
 type unspreadFile struct {
 	fs   disk.FS
 	path string
@@ -35,8 +38,8 @@ type unspreadFile struct {
 	size int64
 }
 
-func openUnspread(fsys disk.FS, dir string) (f *unspreadFile, listed []wire.Prefix, err error) {
-	f = &unspreadFile{fs: fsys, path: filepath.Join(dir, unspreadName), grown: make(chan struct{}, 1)}
+func openUnspread(fsys disk.FS, path string) (f *unspreadFile, listed []wire.Prefix, err error) {
+	f = &unspreadFile{fs: fsys, path: path, grown: make(chan struct{}, 1)}
 	content, err := disk.ReadFile(fsys, f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return f, nil, nil
@@ -118,6 +121,28 @@ func (m *Mesh) tendUnspread() {
 		}
 		for !m.unspread.removeIf(m.allSpread) && m.ctx.Err() == nil {
 			_ = pause.For(m.ctx, unspreadPoll) // it looks once more as the mesh stops
+		}
+	}
+}
+
+// tendUnshared keeps that file up to date, once a second and as the mesh stops. exists says whether it is there to begin with.
+func (m *Mesh) tendUnshared(exists bool) {
+	var entries []byte // those that the disk has yet to take
+	for m.ctx.Err() == nil {
+		_ = pause.For(m.ctx, time.Second)
+		m.mu.Lock()
+		overdue, needed := m.machine.TakeOverdue()
+		m.mu.Unlock()
+		for _, prefix := range overdue {
+			entries = append(entries, prefix[:]...)
+		}
+		switch {
+		case !needed && exists:
+			entries, exists = nil, !m.unshared.removeIf(func() bool { return true })
+		case entries != nil:
+			if exists = true; m.unshared.add(entries) == nil {
+				entries = nil
+			}
 		}
 	}
 }

@@ -46,12 +46,12 @@ func TestATornListOfUnspreadClaimsKeepsItsWholeEntries(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, entries := range [][]byte{append(first[:], 9, 9), second[:]} {
-		f, _, err := openUnspread(fs, "/data")
+		f, _, err := openUnspread(fs, "/data/unspread")
 		if err != nil || f.add(entries) != nil {
 			t.Fatal("cannot add to the list", err)
 		}
 	}
-	if _, listed, err := openUnspread(fs, "/data"); err != nil || !slices.Equal(listed, []wire.Prefix{first, second}) {
+	if _, listed, err := openUnspread(fs, "/data/unspread"); err != nil || !slices.Equal(listed, []wire.Prefix{first, second}) {
 		t.Errorf("it lists %x: %v", listed, err)
 	}
 }
