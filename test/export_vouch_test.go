@@ -124,3 +124,22 @@ func TestSalvageEndsNoWaitForARestore(t *testing.T) {
 	same(t, "claims", l.Status(0).Claims, 5)
 	wantNoExport(t, l, "after the salvage", "catching up", 0)
 }
+
+// The survivor may have stopped before its policy was taken back.
+func TestSalvageSetsNoPolicy(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	awaitWhole(l)
+	l.Stop(2)
+	administer(l, "retain", "--claims", "10")
+	l.Stop(0, 1)
+	l.Start(2)
+	l.Await("listening", listening, 2)
+	var salvaged struct {
+		NewRecords int  `json:"new_records"`
+		LeftPolicy bool `json:"left_policy"`
+	}
+	must(t, json.Unmarshal(l.MustRun(l.Nodes[2].As(0), "salvage", l.NodeDir(0), "--dir", l.NodeDir(2), "--json"), &salvaged))
+	same(t, "the records that came", salvaged.NewRecords, 0)
+	same(t, "whether a policy was left out", salvaged.LeftPolicy, true)
+}

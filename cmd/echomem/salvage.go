@@ -24,7 +24,7 @@ func newSalvageCommand() *cobra.Command {
 		Long: "Send the records and claims in a stopped node's folder, pending ones included, to a node\n" +
 			"under the same authority key. Use it for a machine that has survived a lost lab, or that\n" +
 			"was retired or revoked before it could hand over. The node verifies all of it, the folder\n" +
-			"is not changed, and salvaging twice changes nothing.",
+			"is not changed, and salvaging twice changes nothing. The lab keeps its own policy of expiry.",
 		Example:           "  echomem salvage /var/lib/echomem",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
@@ -58,6 +58,9 @@ func (s *session) salvage(dir, data string) (err error) {
 	if read.Lapsed > 0 {
 		s.note("left out %s of findings from before the lab's far horizon, which it would drop; to send them, first end or raise its total",
 			terminal.Plural(int64(read.Lapsed), "claim"))
+	}
+	if r.LeftPolicy {
+		s.note("left out a policy that %s has and this lab lacks, since it may be out of date; `echomem retain` sets one", survivor.Name)
 	}
 	for _, problem := range read.Problems {
 		s.note("damaged: %s", problem)

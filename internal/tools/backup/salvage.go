@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 // A Survivor is a stopped node whose disk may have the last copy of some claims.
@@ -21,13 +24,19 @@ type Salvaged struct {
 	Restored
 	// New is how many of the Accepted claims the node lacked.
 	New int64 `json:"new"`
+	// LeftPolicy is set if the survivor has a policy of retention that the lab lacks.
+	LeftPolicy bool `json:"left_policy,omitzero"`
 }
 
 // Salvage gives a node the records and claims of a survivor that it lacks. They arrive as those of a returning node do, so reads go on,
 // unless some are from before the lab's horizon. Those may be of bugs that were fixed long ago, and hold back reads as a restore does.
 // It ends no wait for a restore, since nothing says that the survivor had all of its lab's claims.
 func Salvage(ctx context.Context, node *client.Client, from Survivor, onRefusal func(id, cause string)) (salvaged Salvaged, err error) {
-	source := backedUp{records: from.Records, name: "salvage-" + from.Name, begin: func() bool { return false }, covers: func(string) bool { return false }}
+	var records [][]byte
+	if records, salvaged.LeftPolicy, err = withoutPolicies(ctx, node, from.Records); err != nil {
+		return salvaged, err
+	}
+	source := backedUp{records: records, name: "salvage-" + from.Name, begin: func() bool { return false }, covers: func(string) bool { return false }}
 	err = salvaged.around(ctx, node, &source, func(start client.Status, h *hold) (whole bool, err error) {
 		sender := &blockSender{uploader: newUploader(node), onRefusal: onRefusal, before: func(earliest, latest uint64) error {
 			mayHaveExpired := start.Horizon != nil && int64(earliest) < start.Horizon.UnixMicro()
@@ -48,4 +57,18 @@ func Salvage(ctx context.Context, node *client.Client, from Survivor, onRefusal 
 		return start.State == client.Ready, err
 	})
 	return salvaged, err
+}
+
+// withoutPolicies leaves those out of a survivor's records, and reports whether the node lacks any. A survivor may have
+// stopped before its policy was taken back, and what that dropped could not be had again.
+func withoutPolicies(ctx context.Context, node *client.Client, records [][]byte) (rest [][]byte, lacked bool, err error) {
+	held, err := node.Records(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	merge, err := identity.PlanMerge(held, records)
+	isNew := func(policy []byte) bool {
+		return !slices.ContainsFunc(held, func(record []byte) bool { return bytes.Equal(record, policy) })
+	}
+	return merge.Records, slices.ContainsFunc(merge.Policies, isNew), err
 }
