@@ -33,7 +33,7 @@ func TestA201FromTheSmallSideOfASplitReachesABackup(t *testing.T) {
 		}
 		awaitWhole(l)
 		l.MustRun(a.Client, "backup", folder)
-		retain(l, time.Second, "--claims", "10", "--at-least", "8s")
+		retain(l, time.Second, "--claims", "10", "--at-least", "12s")
 		backUpUntil("a first cut", func() bool { return l.Status(3).Horizon != "" && l.Status(4).Horizon != "" })
 
 		l.Split(small...)
@@ -52,8 +52,12 @@ func TestA201FromTheSmallSideOfASplitReachesABackup(t *testing.T) {
 		}
 		l.Stop(small...)
 		l.Start(small...)
+		l.Await("listening", listening, small...)
+		l.MustRun(a.Client, "backup", folder) // a drop waits only for a folder that is in use
 		l.Heal()
-		l.AwaitReady(small...)
+		for _, node := range small {
+			backUpUntil("the small side to follow", func() bool { return l.Status(node).State == "ready" })
+		}
 		passHorizon(0)
 
 		administer(l, "retain", "--all")
