@@ -2,6 +2,7 @@ package crashlog
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -9,14 +10,14 @@ import (
 	"tallowreach.example/echomem/claim"
 )
 
-// wantNames checks the present name of a log's one fault, and the one that release 0.5.0 gave it if that was another.
+// wantNames checks the present name of a log's one fault, and those that earlier releases gave it if they were others, joined by " | ".
 func wantNames(t *testing.T, text, want, former string) {
 	t.Helper()
 	log, got := mustRead(t, text)
 	if !slices.Equal(got, []string{want}) {
 		t.Fatalf("%q: got %q, want %q", text, got, want)
 	}
-	if fault := log.Faults[0]; fault.FormerNames[fault.FirstReport()] != former {
+	if fault := log.Faults[0]; strings.Join(fault.FormerNames[fault.FirstReport()], " | ") != former {
 		t.Errorf("%s was %q, not %q", want, fault.FormerNames, former)
 	}
 }
@@ -219,5 +220,45 @@ func TestEachImplOfATraitHasItsOwnNameInBothManglings(t *testing.T) {
 		for _, symbol := range []string{c.older, c.v0} {
 			wantName(t, backtrace(false, symbol+"\n at ./src/"+c.file+":7:9", "pic::main\n at ./src/main.rs:9:1"), "panic "+baseName(c.file)+" "+c.want+" < pic::main")
 		}
+	}
+}
+
+func TestAnIndirectLeakIsImportedOrNamed(t *testing.T) {
+	leak := func(kind string, functions ...string) string {
+		_, stack, _ := strings.Cut(crash(7, "", inFile("a.c", functions...)...), "\n")
+		stack, _, _ = strings.Cut(stack, "SUMMARY")
+		return kind + " leak of 8 byte(s) in 1 object(s) allocated from:\n" + stack
+	}
+	const start, end = "==7==ERROR: LeakSanitizer: detected memory leaks\n", "SUMMARY: AddressSanitizer: 16 byte(s) leaked in 2 allocation(s).\n"
+	direct, cycle, item := leak("Direct", "list", "load", "main"), leak("Indirect", "link", "main"), leak("Indirect", "item", "load", "main")
+	alone, _ := mustRead(t, start+cycle+end)
+	log, got := mustRead(t, start+direct+item+cycle+item+end)
+	if !slices.Equal(got, []string{"memory-leak a.c list < load < main", "memory-leak a.c link < main"}) || log.Faults[1].Runs[0] != alone.Faults[0].Runs[0] {
+		t.Errorf("got %q, and want the cycle as it is alone", got)
+	}
+	if len(log.Warnings) != 1 || !strings.Contains(log.Warnings[0], "indirect leak") {
+		t.Errorf("it warned %q", log.Warnings)
+	}
+}
+
+func TestALogThatEndsBeforeItSaysWhoFreedMeetsNoOtherRun(t *testing.T) {
+	for _, name := range []string{"gcc-thread", "clang-twice"} {
+		text := saved(t, name)
+		whole, _ := mustRead(t, text)
+		freed := strings.Index(text, "freed by thread")
+		for _, end := range []int{freed, freed + strings.Index(text[freed:], "#1")} {
+			another := regexp.MustCompile(`==[0-9]+==`).ReplaceAllString(text[:end], "==7==")
+			log, got := mustRead(t, text[:end])
+			if _, other := mustRead(t, another); got[0] == other[0] || len(log.Warnings) != 1 {
+				t.Errorf("%s: two runs gave %q and %q, and warned %q", name, got, other, log.Warnings)
+			}
+			if log.Faults[0].FirstReport() != whole.Faults[0].FirstReport() {
+				t.Errorf("%s: a cut copy has another run", name)
+			}
+		}
+	}
+	const cutLeak = "==7==ERROR: LeakSanitizer: detected memory leaks\nDirect leak of 8 byte(s) in 1 object(s) allocated from:\n#0 0x1 in list a.c:3\n"
+	if log, _ := mustRead(t, cutLeak); len(log.Warnings) != 1 {
+		t.Errorf("a leak that is cut short warned %q", log.Warnings)
 	}
 }

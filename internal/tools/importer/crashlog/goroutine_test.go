@@ -1,6 +1,7 @@
 package crashlog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -66,4 +67,54 @@ func TestARangeBodyIsNotNamedByItsInliner(t *testing.T) {
 			t.Errorf("the builds give %q and %q", got, want)
 		}
 	}
+}
+
+// A report that an earlier release imported must keep its run, or its copy would count.
+func wantRun(t *testing.T, text, want string) {
+	t.Helper()
+	if log, _ := mustRead(t, text); fmt.Sprintf("%x", log.Faults[0].FirstReport())[:12] != want {
+		t.Errorf("the run is %x, and release 0.6.0 gave %s", log.Faults[0].FirstReport(), want)
+	}
+}
+
+func TestADeadlockInABubbleIsNamedByItsGoroutines(t *testing.T) {
+	test := running + goFrames("testing/synctest.Test /go/src/testing/synctest/synctest.go", "mill.TestPipe /w/mill_test.go") + "created by testing.(*T).Run\n"
+	stuck := func(function string) string {
+		return "\ngoroutine 9 [chan send (durable), synctest bubble 1]:\n" + goFrames(function+" /w/cache.go")
+	}
+	const blocked, remain = "panic: deadlock: all goroutines in bubble are blocked [recovered, repanicked]\n", "panic: deadlock: main bubble goroutine has exited but blocked goroutines remain\n"
+	const former = "panic mill_test.go mill.TestPipe"
+	wantNames(t, blocked+test+stuck("mill.flush"), "deadlock cache.go mill.flush / mill_test.go mill.TestPipe", former)
+	wantNames(t, remain+test+stuck("mill.next"), "deadlock cache.go mill.next / mill_test.go mill.TestPipe", former)
+	wantRun(t, blocked+test+stuck("mill.flush"), "86464d8769f3")
+}
+
+func TestGoRunsOutOfMemoryUnderOneName(t *testing.T) {
+	stack := running + goFrames("main.grow /w/row.go", goMain)
+	const want, former = "out-of-memory row.go main.grow < main.main", "runtime row.go main.grow < main.main"
+	wantNames(t, "fatal error: out of memory\n"+stack, want, "")
+	wantNames(t, "fatal error: runtime: out of memory\n"+stack, want, former)
+	wantNames(t, "fatal error: runtime: cannot allocate memory\n"+stack, want, former)
+	wantRun(t, "fatal error: runtime: out of memory\n"+stack, "0ae7bc5fdd4f")
+}
+
+func TestACrashBeneathCgoIsNamedByItsAddress(t *testing.T) {
+	const said, former = "\nsignal arrived during cgo execution\n", "SEGV png.go main.Decode < main.main"
+	stack := "\ngoroutine 1 [syscall]:\n" + goFrames("runtime.cgocall /go/src/runtime/cgocall.go", "main.Decode /w/png.go", goMain)
+	for _, pc := range []string{"0x47e2a1", "0x47e2c8"} {
+		text := "SIGSEGV: segmentation violation\nPC=" + pc + " m=0 sigcode=1 addr=0x4" + said + stack
+		wantNames(t, text, "SEGV png.go cgo+"+pc+" < main.Decode < main.main", former)
+		if log, _ := mustRead(t, text); len(log.Warnings) != 1 {
+			t.Errorf("it warned %q", log.Warnings)
+		}
+		older := "fatal error: unexpected signal during runtime execution\n[signal SIGSEGV: segmentation violation code=0x1 addr=0x4 pc=" + pc + "]\n" + stack
+		if _, got := mustRead(t, older); !strings.Contains(got[0], pc) {
+			t.Errorf("as older releases of Go print it, got %q", got)
+		}
+	}
+	if _, got := mustRead(t, "SIGABRT: abort\nPC=0x7f10 m=0 sigcode=0"+said+stack); got[0] != "refused: "+errAbortInC.Error() {
+		t.Errorf("an abort gave %q", got)
+	}
+	inGo := anyPanic + "[signal SIGSEGV: segmentation violation code=0x1 addr=0x4 pc=0x47e2a1]\n" + running + goFrames(goMain)
+	wantNames(t, inGo, "panic main.go main.main", "")
 }
