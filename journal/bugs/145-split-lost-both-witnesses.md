@@ -1,6 +1,6 @@
 # 145. A split lost both witnesses
 
-**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): no drop is now led while over a tenth of the lab is away. For fewer, the two histories below remain a limit.
+**Superseded** by [expiry waits, and records](../design/expiry-waits-and-records.md): no drop is now led while over a tenth of the lab is away. For fewer, the two histories below remain a limit, after [a third try](../design/waiting-for-any-absent-node.md) too.
 
 Found by a model that tested 0.2.0. Two agents saw one thing on two sides of a split that outlasted `--at-least`. Each side dropped its own as a lone claim, since each node collected when it liked.
 
