@@ -131,5 +131,5 @@ func TestANodeThatHasItsBacklogSeeksNoMorePeers(t *testing.T) {
 	}
 	w.timeEachNode(missing)
 	w.within(15*time.Second, "one tree", w.oneTree)
-	atMost(t, "dials for each node, which has two uplinks to compare with", float64(dials)/float64(w.nodes), 5)
+	atMost(t, "dials for each node, which has two uplinks to compare with", float64(dials)/float64(w.nodes), 4.5)
 }
