@@ -42,6 +42,9 @@ type report struct {
 	indirect bool   // a leak that is reached from another
 	err      error  // why it cannot be read
 
+	// laterKind replaces kind in names after release 0.6.0.
+	laterKind string
+
 	// values is text whose numbers tell one run from another: process ids, addresses and sizes.
 	values string
 	// pid is that of the process, if one can report this kind of fault twice. fatal says that it ended here.
@@ -59,6 +62,9 @@ type report struct {
 	history []stack
 	// goroutines has all of them, if the report hangs or is labelled.
 	goroutines goroutines
+	signal     signalSite
+	// direct has the direct leaks of a leak's list.
+	direct *directLeaks
 	// thrown is the C++ exception that led to an abort.
 	thrown exception
 	// quoted has the stack in a Go panic's message, if that lacks its first line.
@@ -79,6 +85,7 @@ type report struct {
 	interrupts  bool  // it started inside the stack of another report
 	inStack     bool  // frames now belong to the last of stacks
 	ended       bool  // no more frames belong to it
+	endsLog     bool  // no report follows it
 	exitSeen    bool  // the abort that followed it has been absorbed
 	unwound     bool  // it is a panic that led to another, so the abort's stack is not its own
 	afterFrame  bool  // the line before was a frame
@@ -92,6 +99,7 @@ type report struct {
 	recovered   bool  // Go's heading says that another panic follows
 	hangs       bool  // in Go, it is a deadlock or a time-out, in which the first goroutine may only wait for others
 	labelled    bool  // in Go, the first goroutine has a profiler's labels
+	aftermath   bool  // in Rust, its message says that an earlier panic could not unwind
 	relay       relay // in Rust, whether it only passes on another thread's panic
 }
 
@@ -137,8 +145,8 @@ func (r *report) absorb(next *report) bool {
 		r.values, r.exitSeen = r.values+" "+next.values, next.message == ""
 		return true
 	}
-	if r.syntax == rustSyntax && next.syntax == rustSyntax && strings.Contains(next.site, "core/src/panicking.rs") {
-		r.unwound = true // "panic in a function that cannot unwind"
+	if r.syntax == rustSyntax && next.syntax == rustSyntax && next.endsUnwinding() {
+		r.unwound = true
 		return true
 	}
 	if next.syntax != sanitizerSyntax || next.err != nil || !slices.Contains([]string{aborted, deadlySignal, exited, "ILL", "TRAP"}, next.kind) {
@@ -167,7 +175,7 @@ func (r *report) text(*frameCache) string {
 	if r.access != "" {
 		lines = append(lines, r.access)
 	}
-	stacks := r.faultsStacks()
+	stacks := r.faultsStacks(naming{})
 	for _, s := range slices.Concat(stacks[:min(len(stacks), maxStacks)], r.history) {
 		s.frames = withoutStartUp(s.frames)
 		if s.title != "" {
