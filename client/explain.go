@@ -14,7 +14,7 @@ type Explanation struct {
 	Standing          int              `json:"standing" doc:"The counted origins with a root that was not withdrawn. For a finding it equals count."`
 	OwnEvidence       int              `json:"own_evidence" doc:"The counted origins that gave some evidence which no earlier origin gave."`
 	Witnesses         []Testimony      `json:"witnesses" doc:"One claim for each counted origin."`
-	SeenSince         []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding or group, the latest claim of each origin in its joined_open_count."`
+	SeenSince         []Testimony      `json:"seen_since,omitempty" doc:"For a resolved finding or group, the latest claim of each origin in its joined_open_count. One from before the resolve is open since that does not cover it."`
 	SharedEvidence    []SharedEvidence `json:"shared_evidence" doc:"Evidence that more than one witness gave, in any of its observations."`
 	Uncounted         []Uncounted      `json:"uncounted" doc:"The origins that made the finding's statement, and have no standing claim in it."`
 	Changed           []ChangedVerdict `json:"changed" doc:"The witnesses that have since given the subject another verdict, unless they concluded one of the two from the other."`
@@ -38,6 +38,7 @@ type Explanation struct {
 type JoinedWitnesses struct {
 	Witnesses      []Testimony      `json:"witnesses" doc:"One claim for each origin in joined_count."`
 	Uncounted      []Uncounted      `json:"uncounted"`
+	Changed        []ChangedVerdict `json:"changed" doc:"The witnesses that have since given any of its subjects another verdict."`
 	OwnEvidence    *int             `json:"own_evidence,omitempty" doc:"Absent if the group is too large to compare it all. shared_evidence is then among the listed claims."`
 	SharedEvidence []SharedEvidence `json:"shared_evidence"`
 }

@@ -14,6 +14,9 @@ func (f Finding) Resolution() string {
 	if f.OpenCount == 0 {
 		return resolved + ", and not seen since"
 	}
+	if !f.LastAt.IsZero() && f.LastAt.Before(f.ResolvedAt) {
+		return fmt.Sprintf("%s, which does not cover some earlier sightings: open count %d", resolved, f.OpenCount)
+	}
 	return fmt.Sprintf("%s, but seen again since: open count %d", resolved, f.OpenCount)
 }
 

@@ -106,6 +106,9 @@ func (s *session) printExplanation(e client.Explanation) {
 	if j := e.Joined; j != nil { // the rest is about the whole bug
 		s.print("\nWith the findings that are joined with it, the count is %d. The witnesses below are the whole bug's.", f.JoinedCount)
 		e.Count, e.Witnesses, e.Uncounted, e.SharedEvidence = f.JoinedCount, j.Witnesses, j.Uncounted, j.SharedEvidence
+		if j.Changed != nil { // an earlier release gives none
+			e.Changed = j.Changed
+		}
 	}
 	for i, w := range e.Witnesses {
 		s.printWitness(fmt.Sprint("Witness ", i+1), w, f)
@@ -118,7 +121,11 @@ func (s *session) printExplanation(e client.Explanation) {
 		terminal.Quote(s.out, "  ", terminal.Cut(r.Body, quoteLength))
 	}
 	for _, w := range e.SeenSince {
-		s.printWitness("Seen since it was resolved", w, f)
+		if w.At.Before(f.Joined().ResolvedAt) {
+			s.printWitness("Seen earlier, and not covered by the resolve", w, f)
+		} else {
+			s.printWitness("Seen since it was resolved", w, f)
+		}
 	}
 	s.printSharedEvidence(e)
 	s.printUncounted(e.Uncounted)

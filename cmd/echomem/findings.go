@@ -16,7 +16,7 @@ func newFindingsCommand() *cobra.Command {
 		Short: "List findings with their counts",
 		Long: "List findings, newest first, by subject with --prefix alone, or by --sort count.\n\n" +
 			"COUNT is the different agents that stand by this very statement: escalate on it.\n" +
-			"OPEN, shown if any is resolved, is those of them that have seen it since it was last resolved.\n" +
+			"OPEN, shown if any is resolved, is those of them that no resolve covers, and no more than its joined bug has.\n" +
 			"JOINED, shown if any is joined, is the count of all the findings that are one bug with it.\n" +
 			"CITED is the different observers beneath any of its claims, whatever they observed.\n" +
 			"WITHDRAWN, shown if there are any, is those of them that have taken back all that its derivations rest on.\n" +

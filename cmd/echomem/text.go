@@ -138,7 +138,7 @@ func withdrawnCell(f client.Finding) string {
 func findingsTable(findings []client.Finding, columns findingColumns) *terminal.Table {
 	table := new(terminal.Table)
 	columns.open = columns.open || slices.ContainsFunc(findings, func(f client.Finding) bool {
-		return f.ResolvedBy != "" || columns.byGroup && f.Joined().ResolvedBy != ""
+		return f.Joined().ResolvedBy != ""
 	})
 	columns.copies = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Copies > 0 })
 	columns.withdrawn = slices.ContainsFunc(findings, func(f client.Finding) bool { return f.Grounds() != "" })
@@ -147,8 +147,8 @@ func findingsTable(findings []client.Finding, columns findingColumns) *terminal.
 	table.Row(columns.row([]any{"COUNT", "CITED", "MESSAGES", "VERDICT", "SUBJECT"}, []any{"NODES", "FIRST", "LAST"}, "OPEN", "COPIES", "WITHDRAWN", "JOINED", "METHODS", "FINDING")...)
 	for _, f := range findings {
 		open := openCell(f)
-		if columns.byGroup {
-			open = openCell(f.Joined())
+		if bug := f.Joined(); columns.byGroup || bug.OpenCount < f.OpenCount { // as another member's resolve covers it
+			open = openCell(bug)
 		}
 		table.Row(columns.row([]any{f.Count, f.Cited, f.Claims, verdictCell(f), f.Subject}, []any{f.Nodes, timeText(f.FirstAt), timeText(f.LastAt)}, open, f.Copies, withdrawnCell(f), f.JoinedCount, f.Methods, f.ID)...)
 	}

@@ -65,6 +65,7 @@ func (s *server) explain(c *call, found *explain.Explanation) (client.Explanatio
 	if j := found.Joined; j != nil {
 		e.Joined = &client.JoinedWitnesses{
 			Witnesses: q.testimony(j.Testimony), Uncounted: q.uncounted(j.Uncounted), OwnEvidence: j.OwnEvidence, SharedEvidence: mapped(j.Shared, sharedOf),
+			Changed: mapped(j.Changed, changedOf),
 		}
 	}
 	e.More = found.More || q.bytes > maxTestimonyBytes || len(e.Witnesses) < e.Count

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -62,4 +63,9 @@ func (s *server) routePublic() {
 func (c *call) tellTime(now time.Time) {
 	c.writer.Header().Set(client.TimeHeader, now.UTC().Format(time.RFC3339Nano))
 	c.writer.Header().Set("Cache-Control", "no-store")
+}
+
+// IsPage reports whether a request is for the page or one of its files.
+func IsPage(r *http.Request) bool {
+	return r.URL.Path == "/" || r.URL.Path == "/index.html" || strings.HasPrefix(r.URL.Path, "/page/")
 }

@@ -13,6 +13,7 @@ import (
 	"tallowreach.example/echomem/internal/httpserver"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/progress"
+	"tallowreach.example/echomem/internal/web"
 )
 
 // gatePatience lets a request wait for a store that is about to open.
@@ -72,6 +73,10 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	} else if state.api != nil {
 		state.api.ServeHTTP(w, r)
+		return
+	}
+	if api.IsPage(r) && state.rebuild.Running() { // which needs no store, and reads through a peer
+		web.Handler().ServeHTTP(w, r)
 		return
 	}
 	if g.passer.Describe(w, r, state.rebuild) {

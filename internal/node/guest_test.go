@@ -54,6 +54,11 @@ func TestAgentsWorkThroughARefillAndARebuild(t *testing.T) {
 			return fmt.Errorf("during a %s: %+v, %w", task, health, err)
 		})
 		written := workAsAGuest(t, guest, seen)
+		page, err := http.Get(guest.API + "/page/main.js")
+		check(t, err)
+		if check(t, page.Body.Close()); page.StatusCode != http.StatusOK {
+			t.Errorf("during a %s the page gives %s", task, page.Status)
+		}
 
 		proceed()
 		eventually(t, func() error { // no read in between may miss the write

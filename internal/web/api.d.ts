@@ -18,6 +18,7 @@ interface Status extends View {
   read_only?: boolean;
   state: "ready" | "catching_up";
   reason?: string;
+  catch_up?: { task: "refill" | "rebuild" };
   lab_time: string;
   horizon: string | null;
   warnings?: string[];
@@ -48,9 +49,9 @@ interface Finding {
   withheld?: boolean;
   joined_count: number;
   joined_open_count: number;
-  group?: { findings: number; oldest: string } & Pick<
+  group?: { findings: number; oldest: string; copies?: number } & Pick<
     Finding,
-    "cited" | "nodes" | "methods" | "claims" | "last_at" | "resolved_at" | "resolved_by"
+    "cited" | "nodes" | "methods" | "claims" | "first_at" | "last_at" | "resolved_at" | "resolved_by"
   >;
   same_as?: string;
   holds?: boolean;
@@ -151,6 +152,8 @@ interface Witnessed {
   shared_evidence: (Evidence & { origins: string[] })[];
   own_evidence?: number;
   uncounted: Uncounted[];
+  /** An earlier release gives none for a group. */
+  changed?: ChangedVerdict[];
 }
 
 interface Explanation extends Witnessed {

@@ -13,6 +13,7 @@ import (
 type Joined struct {
 	Testimony []query.Resolved // one for each of the first counted origins
 	Uncounted []Uncounted
+	Changed   []Changed
 	Shared    []query.SharedEvidence
 	// OwnEvidence is nil if the group is too large for all its evidence to be compared. Shared is then among Testimony alone.
 	OwnEvidence *int
@@ -71,7 +72,10 @@ func (e *Explanation) hearGroup(v *query.View, finding uint64, limit int) (s sin
 	if err == nil && !weighed {
 		err = group.weighTestimony(v, witnesses, limit)
 	}
-	e.Joined = &Joined{Testimony: group.Testimony, Uncounted: group.Uncounted, Shared: group.Shared}
+	if err == nil {
+		err = group.findChangedInGroup(v, &e.Finding, finding, limit)
+	}
+	e.Joined = &Joined{Testimony: group.Testimony, Uncounted: group.Uncounted, Changed: group.Changed, Shared: group.Shared}
 	if weighed {
 		e.Joined.OwnEvidence = &group.OwnEvidence
 	}

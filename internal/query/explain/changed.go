@@ -7,13 +7,14 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/query"
+	"tallowreach.example/echomem/internal/store/tally"
 )
 
 // word is what one origin stands by in one finding.
 type word struct {
 	last        counting.Claim
-	conclusions []uint64 // their seqs
-	finding     uint64
+	conclusions []uint64        // their seqs
+	findings    []uint64        // that one, or those of a group
 	id          claim.FindingID // of a rival
 	verdict     string          // likewise
 }
@@ -21,7 +22,12 @@ type word struct {
 // wordsIn returns the word of each origin that a finding counts.
 func wordsIn(v *query.View, s *query.Stage) (map[string]word, error) {
 	words := map[string]word{}
-	return words, v.WithEvaluation(s, v.SignerTable, func(d *query.StepCache, r *query.Evaluation) (err error) {
+	return words, v.WithEvaluation(s, v.SignerTable, gatherWords(v, words, []uint64{s.Number}))
+}
+
+// gatherWords returns a function that fills in words from an evaluation of some findings.
+func gatherWords(v *query.View, words map[string]word, findings []uint64) func(*query.StepCache, *query.Evaluation) error {
+	return func(d *query.StepCache, r *query.Evaluation) (err error) {
 		order := v.Order(&err)
 		for i, c := range d.Claims[:r.Len()] {
 			if r.Status(i) != counting.Stands {
@@ -30,7 +36,7 @@ func wordsIn(v *query.View, s *query.Stage) (map[string]word, error) {
 			name := v.SignerTable.Name(c.Enrolment)
 			w, seen := words[name]
 			if !seen || order(&c, &w.last) > 0 {
-				w.last, w.finding = c, s.Number
+				w.last, w.findings = c, findings
 			}
 			if c.Derives() {
 				w.conclusions = append(w.conclusions, c.Seq)
@@ -38,7 +44,7 @@ func wordsIn(v *query.View, s *query.Stage) (map[string]word, error) {
 			words[name] = w
 		}
 		return err
-	})
+	}
 }
 
 // hearRival adds to each witness's words the one that it has in a finding with another verdict.
@@ -53,9 +59,36 @@ func (e *Explanation) hearRival(v *query.View, k *kin, byWitness map[string][]wo
 	return err
 }
 
-// findChanged finds the witnesses that have given another verdict since their last word in a finding.
-func (e *Explanation) findChanged(v *query.View, s *query.Stage, elsewhere map[string][]word, limit int) error {
-	here, err := wordsIn(v, s)
+// findChangedInGroup is findChanged for the witnesses of a finding's group, over all its subjects.
+func (e *Explanation) findChangedInGroup(v *query.View, f *query.Finding, number uint64, limit int) error {
+	group, err := v.Joining().GroupOf(f.Subject)
+	here, elsewhere := map[string]word{}, map[string][]word{}
+	hasVerdict := func(c *tally.CoveringEntry) bool { return c.BodyTag == 0 }
+	for i := 0; err == nil && i < len(group.Subjects); i++ {
+		subject := group.Subjects[i]
+		err = eachKin(v, subject, number, hasVerdict, func(k *kin) error {
+			if heard, err := e.mayHaveWitness(v, k); !heard || err != nil {
+				return err
+			}
+			err := v.Describe(&k.Finding, k.Number)
+			if isRival := k.Verdict != "" && claim.NormalVerdict(k.Verdict) != claim.NormalVerdict(f.Verdict); err != nil || !isRival || k.Subject != subject {
+				return err
+			}
+			return e.hearRival(v, k, elsewhere)
+		})
+	}
+	if err != nil || len(elsewhere) == 0 {
+		return err
+	}
+	members, _, err := v.Joining().AppendMembers(nil, number)
+	if err = cmp.Or(err, v.Joining().WithEvaluation(f, number, gatherWords(v, here, members))); err != nil {
+		return err
+	}
+	return e.findChanged(v, here, elsewhere, limit)
+}
+
+// findChanged finds the witnesses that have given another verdict since their last word here.
+func (e *Explanation) findChanged(v *query.View, here map[string]word, elsewhere map[string][]word, limit int) (err error) {
 	for i := 0; i < len(e.Witnesses) && len(e.Changed) <= limit && err == nil; i++ {
 		witness := e.Witnesses[i]
 		old, stands := here[witness.Origin]
@@ -82,8 +115,8 @@ func changeFrom(v *query.View, old word, others []word) (change *word, err error
 		if order(&other.last, &old.last) < 0 {
 			break
 		}
-		builds, errBuilds := restsOn(v, other.conclusions, old.finding)
-		supports, errSupports := restsOn(v, old.conclusions, other.finding)
+		builds, errBuilds := restsOn(v, other.conclusions, old.findings)
+		supports, errSupports := restsOn(v, old.conclusions, other.findings)
 		err = cmp.Or(err, errBuilds, errSupports)
 		if !builds && !supports {
 			return other, err
@@ -92,9 +125,9 @@ func changeFrom(v *query.View, old word, others []word) (change *word, err error
 	return nil, err
 }
 
-// restsOn reports whether any of some claims has an ancestor in a finding. It leaves out what came before that finding's first claim.
-func restsOn(v *query.View, seqs []uint64, finding uint64) (bool, error) {
-	queue, seen := slices.Clone(seqs), map[uint64]bool{}
+// restsOn reports whether any of some claims has an ancestor in some findings. It leaves out what came before the first claim of those.
+func restsOn(v *query.View, seqs, findings []uint64) (bool, error) {
+	queue, seen, first := slices.Clone(seqs), map[uint64]bool{}, slices.Min(findings)
 	for i := 0; i < len(queue); i++ {
 		held, err := v.Load(queue[i])
 		if err = cmp.Or(err, v.Pace(i)); err != nil {
@@ -104,12 +137,12 @@ func restsOn(v *query.View, seqs []uint64, finding uint64) (bool, error) {
 			seq, _, err := v.SeqOf(&id)
 			if err != nil {
 				return false, err
-			} else if seq < finding || seen[seq] {
+			} else if seq < first || seen[seq] {
 				continue
 			}
 			seen[seq] = true
 			parent, err := v.Index.Row(seq)
-			if err != nil || parent.Finding == finding {
+			if err != nil || slices.Contains(findings, parent.Finding) {
 				return err == nil, err
 			} else if parent.Kind != claim.Observe {
 				queue = append(queue, seq)

@@ -118,10 +118,14 @@ func (e *Explanation) compare(v *query.View, s *query.Stage, limit int) (err err
 	})
 	e.Rivals, e.Similar, e.More = rivals.list, similar.list, e.More || rivals.cut != nil || similar.cut != nil
 	err = cmp.Or(err, v.JoinAll(e.Rivals), v.JoinAll(e.Similar))
-	if err == nil && len(latest) > 0 {
-		err = e.findChanged(v, s, latest, limit)
+	if err != nil || len(latest) == 0 {
+		return err
 	}
-	return err
+	here, err := wordsIn(v, s)
+	if err != nil {
+		return err
+	}
+	return e.findChanged(v, here, latest, limit)
 }
 
 // mayHaveWitness reports whether one of the witnesses may have a standing claim in another finding.

@@ -30,7 +30,7 @@ type explainAnswer struct {
 	OwnEvidence    int              `json:"own_evidence" jsonschema:"The witnesses that gave some evidence which no earlier one gave."`
 	Witnesses      []shownClaim     `json:"witnesses"`
 	LeftOut        int              `json:"witnesses_left_out,omitempty"`
-	SeenSince      []shownClaim     `json:"seen_since,omitempty" jsonschema:"The latest claim of each agent that saw it after it was resolved."`
+	SeenSince      []shownClaim     `json:"seen_since,omitempty" jsonschema:"The latest claim of each agent that its resolve does not cover. One may be from before the resolve."`
 	Resolve        *shownClaim      `json:"resolve,omitempty"`
 	Joined         *joinedWitnesses `json:"joined,omitempty"`
 	Concerning     []rival          `json:"concerning,omitempty" jsonschema:"Findings about it, such as tested patches."`

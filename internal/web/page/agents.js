@@ -1,5 +1,6 @@
 // What each of the lab's agents has published.
 
+import { session } from "./api.js";
 import { html } from "./dom.js";
 import { heading, mark, marks, number, plural, table } from "./parts.js";
 
@@ -31,6 +32,12 @@ export async function agentsView(api) {
       `Busiest first. Recent is about the last ${plural(Math.ceil(recent_seconds / 60), "minute")}.`,
       more && " Less busy agents are left out.",
     ),
+    session.catchingUp &&
+      html(
+        "p",
+        { class: "notice", id: "unfinished" },
+        "These figures are this node's own, and may be too low until it has caught up.",
+      ),
     table(["Agent", "Node", "Recent claims", "Recent bytes", "Claims", "Bytes"], rows, "agents"),
   ];
 }

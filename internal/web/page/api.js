@@ -9,6 +9,8 @@ export const session = {
   },
   /** The reader has chosen to see a node's answers while it catches up. */
   stale: false,
+  /** Its last status said that it is catching up. */
+  catchingUp: false,
   /** How far the browser's clock is ahead of the lab's time, in milliseconds. */
   clockAhead: 0,
 };
@@ -41,7 +43,8 @@ async function get(path, token, signal, covers) {
   let response, reply;
   try {
     response = await fetch(`v1/${path}`, {
-      headers: { Authorization: `Bearer ${token}` },
+      // A node that is rebuilding its index gives its status only to a caller that can do without its numbers.
+      headers: { Authorization: `Bearer ${token}`, ...(path === "status" && { Prefer: "return=minimal" }) },
       cache: "no-store",
       redirect: "error",
       signal,

@@ -8,6 +8,7 @@ import {
   asBug,
   claimLink,
   figure,
+  folded,
   glossary,
   mark,
   marks,
@@ -25,7 +26,7 @@ import {
   time,
 } from "./parts.js";
 import { suggestions } from "./similar.js";
-import { regression, witnesses } from "./witnesses.js";
+import { regression, stillOpen, witnesses } from "./witnesses.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -82,11 +83,13 @@ const elsewhere = (key, title, others = [], note = "These count apart.") =>
   section(
     key,
     title,
-    [note, others.length > mostCards && ` The ${mostCards} highest are shown.`],
-    html(
-      "div",
-      { class: "rivals similar" },
-      others.slice(0, mostCards).map((f) => verdictCard(f, false, html("div", {}, quoted(f.subject, 100)))),
+    note,
+    folded(others, mostCards, "finding", (some) =>
+      html(
+        "div",
+        { class: "rivals similar" },
+        some.map((f) => verdictCard(f, false, html("div", {}, quoted(f.subject, 100)))),
+      ),
     ),
   );
 
@@ -136,19 +139,28 @@ function messages(f, page, query) {
 }
 
 /** A joined finding goes by its group. @param {Explanation} e */
-function resolution({ finding: f, resolve }) {
-  const [{ resolved_at, resolved_by }, since] = [f.group ?? f, f.joined_open_count];
+function resolution(e) {
+  const { finding: f, resolve } = e;
+  const { resolved_at, resolved_by, open_count } = asBug(f);
+  const { since, before } = stillOpen(e);
   return (
     resolved_at &&
     html(
       "div",
-      { class: since > 0 ? "notice" : "muted seen", id: "resolved" },
+      { class: open_count > 0 ? "notice" : "muted seen", id: "resolved" },
       `${f.group ? "The joined bug was resolved" : "Resolved"} by ${resolved_by}, ${time(resolved_at)}, `,
-      since > 0 ? `but ${plural(since, "agent has", "agents have")} seen it since.` : "and not seen since.",
+      since.count > 0 ? `but ${plural(since.count, "agent has", "agents have")} seen it since.` : "and not seen since.",
+      before.count > 0 && ` That does not cover what ${plural(before.count, "agent")} saw before it.`,
       resolve && [" ", claimLink(resolve.id), resolve.body && html("div", {}, account(resolve.body))],
     )
   );
 }
+
+/** @param {Finding} f */
+const sightings = ({ first_at, last_at }) =>
+  first_at &&
+  last_at &&
+  html("p", { class: "muted seen" }, `First seen ${time(first_at)}, last seen ${time(last_at)}.`);
 
 /** @param {Finding} f */
 const copies = (f) =>
@@ -170,6 +182,13 @@ const grounds = (f) =>
       : "Too much lies beneath its derivations to tell here whether it still stands: open one of them.",
   );
 
+/** @param {Explanation} e */
+function eyebrow({ finding, rivals }) {
+  if (finding.same_as) return "A link from";
+  if (finding.group) return "A joined bug, here under";
+  return rivals.length > 0 ? "Rival findings on" : "The only finding on";
+}
+
 /** @type {import("./main.js").View} */
 export async function findingView(api, query) {
   const { id = "", after } = query;
@@ -181,17 +200,11 @@ export async function findingView(api, query) {
     .sort((a, b) => (a.count ?? 0) - (b.count ?? 0))
     .at(-1);
   return [
-    html(
-      "p",
-      { class: "eyebrow" },
-      f.same_as ? "A link from" : e.rivals.length > 0 ? "Rival findings on" : "The only finding on",
-    ),
+    html("p", { class: "eyebrow" }, eyebrow(e)),
     subjectHeading(f.subject),
-    f.first_at &&
-      f.last_at &&
-      html("p", { class: "muted seen" }, `First seen ${time(f.first_at)}, last seen ${time(f.last_at)}.`),
+    sightings(asBug(f)),
     resolution(e),
-    copies(f),
+    copies(asBug(f)),
     grounds(f),
     joining(e),
     verdicts(e),
@@ -200,14 +213,14 @@ export async function findingView(api, query) {
       "concerning",
       "Findings about it",
       e.concerning,
-      e.concerning_partial ? "Such as tested patches. Some may be missing." : "Such as tested patches.",
+      e.concerning_partial || e.more ? "Such as tested patches. Some may be missing." : "Such as tested patches.",
     ),
     !f.verdict && f.body && html("div", { class: "card body" }, prose(f.body)),
     regression(e),
     witnesses(e),
     grouping(e),
     elsewhere("similar", "Other spellings", e.similar),
-    await suggestions(api, f.id),
+    !f.same_as && (await suggestions(f.id)),
     widest && (await lineageSection(api, widest.id, [claimLink(widest.id), " "])),
     messages(f, page, query),
   ];

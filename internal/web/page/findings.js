@@ -135,8 +135,15 @@ function whole(text = "", what) {
   return Number(text);
 }
 
-/** With duplicates apart, the node takes such a finding for open. @param {Finding} f */
-const isClosedWithGroup = (f) => f.group?.resolved_by && f.joined_open_count === 0;
+/**
+ * With duplicates apart, the node goes by a finding's own resolves. But no more of it is open than of its group.
+ * @type {(f: Finding, least: number) => Finding[]}
+ */
+function ifOpen(f, least) {
+  if (!f.group?.resolved_by) return [f];
+  if (f.joined_open_count < Math.max(least, 1)) return [];
+  return [{ ...f, open_count: Math.min(f.open_count, f.joined_open_count) }];
+}
 
 const mostCalls = 20;
 
@@ -148,13 +155,16 @@ async function fullPage(api, query) {
   /** @param {import("./api.js").Query} part */
   const read = async (part) => {
     const page = await api.findings({ ...query, ...part });
-    return query.open ? { ...page, findings: page.findings.filter((f) => !isClosedWithGroup(f)) } : page;
+    return query.open
+      ? { ...page, findings: page.findings.flatMap((f) => ifOpen(f, Number(query.min_count ?? 0))) }
+      : page;
   };
   let page = await read({ limit: rows });
   for (let calls = 1; calls < mostCalls && page.next && page.findings.length < rows; calls++) {
     const rest = await read({ after: page.next, limit: rows - page.findings.length });
     page = { ...rest, findings: [...page.findings, ...rest.findings] };
   }
+  if (query.open && query.sort && !query.joined) page.findings.sort((a, b) => b.open_count - a.open_count);
   return page;
 }
 
@@ -163,12 +173,28 @@ const bare = (text) =>
   /^[^\p{L}\p{N}]*([0-9a-f]{16}-[0-9a-f]{1,64}|[0-9a-f]{64})[^\p{L}\p{N}]*$/iu.exec(text)?.[1] ??
   text.replace(/^[\s"'`“”‘’]+|[\s"'`“”‘’….,]+$/g, "");
 
+/** Writes microseconds as RFC 3339. @param {bigint} clock */
+const timeOf = (clock) =>
+  new Date(Number(clock / 1000n)).toISOString().replace("Z", `${String(clock % 1000n).padStart(3, "0")}Z`);
+
+/** A node that is catching up lists no ids, but has a peer list claims. @type {(api: Reading, hex: string) => Promise<string[]>} */
+async function idsAtClock(api, hex) {
+  const clock = BigInt(`0x${hex}`);
+  const page = await api.claims({ since: timeOf(clock), until: timeOf(clock + 1n), limit: 1000 });
+  if (page.next) throw new Problem(409, "Until this node has caught up, it needs the whole of that id.");
+  return page.claims.map((c) => c.id);
+}
+
 /** Finds the one claim whose id starts with text. @type {(api: Reading, text: string) => Promise<string | undefined>} */
 async function claimNamed(api, text) {
   const length = 81;
   if (!/^[0-9a-f]{16}-[0-9a-f]{0,64}$/.test(text)) return undefined;
   if (text.length === length) return text;
-  const { ids } = await api.ids({ after: text.padEnd(length, "0"), limit: 2 });
+  const ids = await api.ids({ after: text.padEnd(length, "0"), limit: 2 }).then(
+    (page) => page.ids,
+    (/** @type {Problem} */ error) =>
+      error.status === 503 ? idsAtClock(api, text.slice(0, 16)) : Promise.reject(error),
+  );
   const matches = ids.filter((id) => id.startsWith(text));
   if (matches.length > 1) throw new Problem(409, "Several claims have an id that starts like that. Give more of it.");
   // The node refuses any id with this clock as expired, if it is from before the horizon.
@@ -216,7 +242,7 @@ export async function findingsView(api, query) {
     page.findings.length > 0
       ? findingTable(page.findings, Boolean(query.open), Boolean(query.joined))
       : html("p", { class: "card empty" }, q || filtered || page.next ? nothing : "This node holds no findings yet."),
-    q && page.findings.length === 0 && !filtered && (await byWords(api, q)),
+    q && page.findings.length === 0 && !filtered && (await byWords(q)),
     pager("", query, page.next),
   ];
 }

@@ -185,7 +185,10 @@ export async function lineageSection(api, id, which) {
     [
       which,
       `This claim rests on ${plural(lineage.count, copies || unsure ? "origin" : "independent origin")}.`,
-      copies && " Some of them reported the same run as another agent, which counts once in a finding.",
+      copies &&
+        (lineage.count === 1
+          ? " That has only a copy of what somebody else saw, which does not count in a finding."
+          : " Some of them reported the same run as another agent, or have only a copy, which does not count in a finding."),
       lineage.standing < lineage.count &&
         ` ${number(lineage.count - lineage.standing)} of them withdrew what it rests on.`,
     ],

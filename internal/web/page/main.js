@@ -144,7 +144,9 @@ async function refreshStatus() {
   if ([401, 403].includes(statusOf(status))) return setToken("", causeOf(status));
   if (status instanceof Error) report({ statusFailure: causeOf(status) });
   else {
-    const changed = health.status ? health.status.state !== status.state : status.horizon; // either alters the view
+    const catchingUp = status.state === "catching_up";
+    const changed = session.catchingUp !== catchingUp || (!health.status && status.horizon); // either alters the view
+    session.catchingUp = catchingUp;
     session.stale &&= status.state !== "ready";
     session.clockAhead = Date.now() - Date.parse(status.lab_time);
     report({ status, statusFailure: "" });

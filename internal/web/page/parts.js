@@ -75,15 +75,24 @@ export const fateOf = (c) =>
 export const marks = (c) => fateOf(c).map(mark);
 
 /** A finding with its group's numbers, if it has one. @type {(f: Finding) => Finding} */
-export const asBug = (f) => ({ ...f, ...f.group, count: f.joined_count, open_count: f.joined_open_count });
+export const asBug = (f) => ({
+  ...f,
+  ...f.group,
+  count: f.joined_count,
+  open_count: f.joined_open_count,
+  copies: (f.group ?? f).copies ?? 0,
+});
+
+/** A sighting from before a resolve is open if that does not cover it, as in a finding that was joined later. @type {(at: string | undefined, f: Finding) => boolean} */
+export const precedesResolve = (at, f) => Date.parse(at ?? "") < Date.parse(asBug(f).resolved_at ?? "");
 
 /** A joined finding goes by its group. @param {Finding} f */
 export function resolvedMark(f) {
-  const open = f.joined_open_count;
-  return (
-    (f.group ?? f).resolved_by &&
-    (open > 0 ? mark(`back: ${number(open)} open`) : [" ", html("span", { class: "mark resolved" }, "resolved")])
-  );
+  const { resolved_by, open_count, last_at } = asBug(f);
+  if (!resolved_by) return false;
+  if (open_count === 0) return [" ", html("span", { class: "mark resolved" }, "resolved")];
+  const open = `${number(open_count)} open`;
+  return mark(precedesResolve(last_at, f) ? `${open} from before its resolve` : `back: ${open}`);
 }
 
 /** @type {(text: string) => string} */
@@ -143,6 +152,13 @@ export const glossary = (open = false) =>
     { class: "muted glossary" },
     (open ? [openTerm, ...terms] : terms).map(([term, meaning]) => [html("b", {}, term), ` ${meaning} `]),
   );
+
+/** Shows the first items, and folds the rest behind their number. @type {<T>(items: T[], n: number, noun: string, draw: (items: T[]) => Child) => Child} */
+export const folded = (items, n, noun, draw) => [
+  draw(items.slice(0, n)),
+  items.length > n &&
+    html("details", {}, html("summary", {}, plural(items.length - n, `more ${noun}`)), draw(items.slice(n))),
+];
 
 /** @typedef {{key: string, cells: Child[]}} Row A key names what the row is about, wherever it moves. */
 

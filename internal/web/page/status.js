@@ -78,7 +78,8 @@ export function showHealth(health) {
     health.statusFailure && html("b", { class: "partial" }, "no answer"),
     s && [
       html("b", { class: banners.hasChildNodes() ? "partial" : "whole" }, s.node),
-      ` ${number(s.connected)} of ${plural(s.roster, "node")} · ${plural(s.claims, "claim")}`,
+      ` ${number(s.connected)} of ${plural(s.roster, "node")}`,
+      s.catch_up?.task !== "rebuild" && ` · ${plural(s.claims, "claim")}`,
       s.pending > 0 && ` · ${number(s.pending)} pending`,
     ],
   );
