@@ -21,7 +21,7 @@ func init() { commands = append(commands, newSimilarCommand) }
 
 func newSimilarCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "similar FILE | TEXT... | ID",
+		Use:   "similar FILE... | TEXT... | ID",
 		Short: "List the findings that are like a crash, a text or a finding",
 		Long: "List the findings that are like a crash log (- for standard input), some words, a finding or a claim.\n" +
 			"It publishes nothing. From a score of 0.7, two crashes are most likely one bug: check, and join them with `same`.",
@@ -36,7 +36,7 @@ func newSimilarCommand() *cobra.Command {
 		if *limit < 1 {
 			return errors.New("--limit must be at least 1")
 		}
-		found, err := s.similar(strings.Join(args, " "), options, *limit)
+		found, err := s.similarToAll(args, options, *limit)
 		if err != nil {
 			return err
 		}
@@ -67,6 +67,36 @@ func (m *matches) add(found client.Matches, like string) {
 	}
 }
 
+// similarToAll takes its arguments for files if each is one or looks like a path, and some are. Any others are words.
+func (s *session) similarToAll(args []string, options importer.Options, limit int) (all matches, err error) {
+	isWord := func(arg string) bool { return !isFile(arg) && !looksLikePath(arg) }
+	if len(args) == 1 || slices.ContainsFunc(args, isWord) || !slices.ContainsFunc(args, isFile) {
+		return s.similar(strings.Join(args, " "), options, limit)
+	}
+	all.Matches = []match{}
+	for _, file := range args {
+		found, err := s.similar(file, options, limit)
+		if err != nil {
+			return all, err
+		}
+		for _, m := range found.Matches {
+			m.Like = file + mark(m.Like != "", ": "+m.Like)
+			all.Matches = append(all.Matches, m)
+		}
+		all.View = found.View
+	}
+	return all, nil
+}
+
+func isFile(arg string) bool {
+	info, err := os.Stat(arg)
+	return err == nil && !info.IsDir()
+}
+
+func looksLikePath(arg string) bool {
+	return strings.ContainsAny(arg, "./") && !strings.ContainsAny(arg, " \n")
+}
+
 func (s *session) similar(arg string, options importer.Options, limit int) (all matches, err error) {
 	all.Matches = []match{}
 	var input io.Reader = strings.NewReader(arg)
@@ -90,7 +120,7 @@ func (s *session) similar(arg string, options importer.Options, limit int) (all 
 		return all, err
 	case strings.TrimSpace(arg) == "":
 		return all, errors.New("the text is empty")
-	case strings.ContainsAny(arg, "./") && !strings.ContainsAny(arg, " \n"): // or a mistyped path would be like nothing
+	case looksLikePath(arg): // or a mistyped path would be like nothing
 		return all, fmt.Errorf("there is no file %s; to search for that text, add a space or another word", terminal.Cut(arg, 200))
 	}
 	if options.Shared, err = projectOptions(""); err != nil {

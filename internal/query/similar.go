@@ -10,7 +10,7 @@ import (
 	"tallowreach.example/echomem/internal/similar"
 )
 
-// Match is a finding that is like a question.
+// Match is the most witnessed of a subject's findings that are like a question, with the score of the most alike.
 type Match struct {
 	Finding
 	Score float64
@@ -46,7 +46,7 @@ type ownFinding struct {
 	number uint64
 }
 
-func (own *ownFinding) includes(f *Finding) bool {
+func (own *ownFinding) includes(f Finding) bool {
 	return own != nil && (f.Subject == own.Subject || slices.Contains(own.Members(), f.ID))
 }
 
@@ -81,21 +81,33 @@ func (v *View) similar(asked similar.Statement, own *ownFinding, limit int) (mat
 		return nil, err
 	}
 	for _, m := range ranked {
-		s, err := v.Latest(m.Finding)
+		alike, err := v.wholeFindings(append([]uint64{m.Finding}, m.Others...))
 		if err != nil {
 			return nil, err
-		}
-		f, err := v.WholeFinding(&s)
-		if err != nil {
-			return nil, err
-		} else if !own.includes(&f) {
-			matches = append(matches, Match{f, m.Score, m.Why})
+		} else if !slices.ContainsFunc(alike, own.includes) {
+			matches = append(matches, Match{slices.MaxFunc(alike, byJoinedCount), m.Score, m.Why})
 		}
 		if len(matches) == limit {
 			break
 		}
 	}
 	return matches, nil
+}
+
+func byJoinedCount(a, b Finding) int { return cmp.Compare(a.Joined().Count, b.Joined().Count) }
+
+func (v *View) wholeFindings(numbers []uint64) ([]Finding, error) {
+	findings := make([]Finding, len(numbers))
+	for i, number := range numbers {
+		s, err := v.Latest(number)
+		if err == nil {
+			findings[i], err = v.WholeFinding(&s)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return findings, nil
 }
 
 // withheldFindings returns those whose first claim's body is withheld, and a few seqs that are no finding's.

@@ -1,7 +1,6 @@
 package similar
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
@@ -105,9 +104,26 @@ func cutFrameNumber(line string) (text string, isFrame bool) {
 // Frames of sanitizers, fuzzers and languages' libraries are on the stacks of all bugs alike. Any that these lists miss
 // loses its weight as soon as a few findings have it.
 var (
-	runtimeNames   = []string{"__", "_IO_", "std::", "core::", "alloc::", "fuzzer::", "runtime.", "testing.", "operator new", "operator delete", "abort ", "raise ", "panic "}
-	runtimeFolders = []string{"libsanitizer/", "compiler-rt/", "../sysdeps/", "include/c++/", "/usr/include/x86", "/rustc/", "/go/src/"}
+	runtimeNames   = []string{"__", "_IO_", "std::", "fuzzer::", "runtime.", "testing.", "operator new", "operator delete", "abort ", "raise ", "panic "}
+	runtimeFolders = []string{"libsanitizer/", "compiler-rt/", "../sysdeps/", "include/c++/", "/usr/include/x86", "/rustc/"}
 )
+
+// isRusts reports a function of Rust's own crates. C++ may have namespaces of those names, but gives a function its parameters.
+func isRusts(signature, file string) bool {
+	if !strings.HasPrefix(signature, "core::") && !strings.HasPrefix(signature, "alloc::") {
+		return false
+	} else if file != "" {
+		return strings.HasSuffix(file, ".rs")
+	}
+	return !strings.HasSuffix(strings.TrimSuffix(signature, " const"), ")")
+}
+
+// isGos reports a frame of Go's own packages. A program may lie under go/src too, but in a folder that has a host's name, or not its package's.
+func isGos(text, source string) bool {
+	_, path, found := strings.Cut(source, "/go/src/")
+	folder, _, _ := strings.Cut(path, "/")
+	return found && !strings.Contains(folder, ".") && strings.HasPrefix(text, folder)
+}
 
 // parseFrame reads "FUNCTION SOURCE (MODULE+OFFSET)", which may lack either of the last two.
 func parseFrame(text string) (f frame, own bool) {
@@ -124,7 +140,8 @@ func parseFrame(text string) (f frame, own bool) {
 	space := strings.LastIndexByte(text, ' ')
 	if source := text[space+1:]; space > 0 && (!inModule || strings.ContainsAny(source, ".:")) {
 		slash := strings.LastIndexAny(source, `/\`)
-		if slash > 0 && slices.ContainsFunc(runtimeFolders, func(folder string) bool { return strings.Contains(source, folder) }) {
+		inFolder := func(folder string) bool { return strings.Contains(source, folder) }
+		if slash > 0 && (slices.ContainsFunc(runtimeFolders, inFolder) || isGos(text, source)) {
 			return f, false
 		}
 		if f.file, _, _ = strings.Cut(source[slash+1:], ":"); !strings.Contains(f.file, ".") || strings.HasSuffix(f.file, ".o") {
@@ -136,11 +153,11 @@ func parseFrame(text string) (f frame, own bool) {
 		}
 	}
 	f.scope, f.function = splitSignature(text)
-	return f, f.function != ""
+	return f, f.function != "" && !isRusts(text, f.file)
 }
 
 // splitSignature returns "Row" and "at" for "int png::Row<T>::at(int) const", "png.(*Row).at.func1" or "<png::Row as Index>::at".
-// An operator goes by its class.
+// An operator's name has its sign, and a destructor's its tilde.
 func splitSignature(signature string) (scope, name string) {
 	var outer string // what the next name would be in
 	inReceiver := false
@@ -155,21 +172,49 @@ func splitSignature(signature string) (scope, name string) {
 			outer = ""
 		case b == ' ':
 			inReceiver = false
-		case inWord[b]:
-			word := signature[i:wordEnd(signature, i)]
+		case inName[b]:
+			start := i
+			word := signature[start:nameEnd(signature, start)]
 			i += len(word) - 1
 			switch {
 			case inReceiver:
 				outer = word
 			case depth > 0 || isSuffix(word):
+			case word == "operator" && name != "" && isLambda(signature[:start]): // which goes by its maker
+				return scope, name
 			case word == "operator":
-				return scope, cmp.Or(name, word)
+				return outer, operatorAt(signature[start:])
+			case start > 0 && signature[start-1] == '~':
+				scope, name, outer = outer, signature[start-1:i+1], word
 			default:
 				scope, name, outer = outer, word, word
 			}
 		}
 	}
 	return scope, name
+}
+
+// isLambda reports whether a scope is inside a function, as in "load(int)::{lambda()#1}::" and "main::$_0::".
+func isLambda(scope string) bool {
+	return strings.Contains(scope, "lambda") || strings.Contains(scope, "$_")
+}
+
+// operatorAt returns the operator with which some text starts, without its parameters.
+func operatorAt(text string) string {
+	const call = "operator()"
+	if strings.HasPrefix(text, call) {
+		return call
+	}
+	name, _, _ := strings.Cut(text, "(")
+	return name
+}
+
+// nameEnd returns the end of the name that starts at i. Every byte that is not ASCII is a letter.
+func nameEnd(signature string, i int) int {
+	for i < len(signature) && inName[signature[i]] {
+		i++
+	}
+	return i
 }
 
 // isSuffix reports a word that a compiler puts after a function's name.

@@ -24,6 +24,8 @@ type Match struct {
 	Finding uint64
 	Score   float64
 	Why     string
+	// Others are the findings on its subject that are like the question too, but less so.
+	Others  []uint64
 	subject string
 }
 
@@ -62,18 +64,25 @@ func (x *Index) Search(asked Statement, named ...uint64) (matches []Match, err e
 			return nil, err
 		}
 		if asked.hasSubjectOf(other) {
-			matches = append(matches, Match{finding, 1, "the same subject", other.Subject})
+			matches = append(matches, Match{Finding: finding, Score: 1, Why: "the same subject", subject: other.Subject})
 		} else if score, why := q.score(other); score >= leastScore {
-			matches = append(matches, Match{finding, score, why, other.Subject})
+			matches = append(matches, Match{Finding: finding, Score: score, Why: why, subject: other.Subject})
 		}
 	}
 	slices.SortStableFunc(matches, func(a, b Match) int { return cmp.Compare(b.Score, a.Score) })
-	listed := map[string]bool{}
-	return slices.DeleteFunc(matches, func(m Match) bool {
-		again := listed[m.subject]
-		listed[m.subject] = true
-		return again
-	}), s.err
+	return bySubject(matches), s.err
+}
+
+// bySubject folds each match into the first that has its subject.
+func bySubject(matches []Match) (firsts []Match) {
+	for _, m := range matches {
+		if i := slices.IndexFunc(firsts, func(first Match) bool { return first.subject == m.subject }); i >= 0 {
+			firsts[i].Others = append(firsts[i].Others, m.Finding)
+		} else {
+			firsts = append(firsts, m)
+		}
+	}
+	return firsts
 }
 
 // A search remembers its look-ups, and the first that failed.

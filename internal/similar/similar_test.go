@@ -16,7 +16,8 @@ func TestStacksAreReadInEachToolsForm(t *testing.T) {
 		"  #0 0x4f in free (/w/a.out+0x1) (BuildId: ab)\n  #1 0x5f in f.part.0 src/a.c:3:9":                                "0 f a.c",
 		"#0 0x4f in inflate (/w/a.out+0x1)\n#1 0x5f  (/w/a.out+0x2)":                                                       "0 inflate ",
 		"#0 in int png::Row<a::B>::at(int (*)(int)) const /my work/row.cc:8":                                               "0 Row.at row.cc",
-		"#0 in png::Row::operator<<(int) row.cc:8\n#1 in (anonymous namespace)::go() row.cc:9":                             "0 png.Row row.cc anonymous.go row.cc",
+		"#0 in png::Row::operator<<(int) row.cc:8\n#1 in (anonymous namespace)::go() row.cc:9":                             "0 Row.operator<< row.cc anonymous.go row.cc",
+		"#0 in png::load(int)::{lambda()#1}::operator()() const row.cc:8":                                                  "0 png.load row.cc",
 		"#0 in runtime.gopanic /go/panic.go:1\n#1 in main.(*anvil).strike.func1 /w/forge.go:21":                            "0 anvil.strike forge.go",
 		"#3 in <u8 as a::B>::c /rustc/5/x.rs:1\n#4 in <loom::Warp as loom::T>::pull::h0123456789abcdef ./l.rs:9:8":         "0 Warp.pull l.rs",
 		"Write at 0x1:\n#0 put a.c:1 (a+0x1)\nPrevious read:\n#0 get a.c:2 (a+0x2)\nT1 created by T0\n#0 go a.c:3":         "0 put a.c 0 get a.c",
@@ -175,4 +176,47 @@ func FuzzTerms(f *testing.F) {
 			t.Fatalf("scored %v", m.Score)
 		}
 	})
+}
+
+func TestAProgramsOwnFramesAreNotTakenForARuntimes(t *testing.T) {
+	for text, own := range map[string]bool{
+		"core::Table::show() /w/table.cc:12":                             true,
+		"alloc::Pool::take(int) const (/w/a.out+0x1)":                    true,
+		"core::ptr::drop_in_place<(a::B, u8)> (/w/a.out+0x1)":            false,
+		"core::panicking::panic /home/a/rust/library/panicking.rs:3":     false,
+		"main.load /go/src/app/main.go:3":                                true,
+		"git.example/a/b.Load /home/a/go/src/git.example/a/b/load.go:3":  true,
+		"encoding/json.Unmarshal /usr/local/go/src/encoding/json/d.go:3": false,
+		"strconv.Atoi /usr/local/go/src/strconv/atoi.go:3":               false,
+	} {
+		if _, got := parseFrame(text); got != own {
+			t.Errorf("%q: own is %v", text, got)
+		}
+	}
+}
+
+func TestOperatorsOfOneClassAreDifferentFunctions(t *testing.T) {
+	in := func(caller, function string) Statement {
+		return Statement{"p SEGV " + caller, "#0 in " + function + " table.cc:6\n#1 in " + caller + " " + caller + ".cc:1"}
+	}
+	l := newLab(t)
+	l.add(in("lookup", "doc::Table::operator[](int)"))
+	l.add(in("copy", "doc::Table::Table(int)"))
+	for function, alike := range map[string]bool{
+		"doc::Table::operator[](long) const": true, "operator[]": true, "doc::Table::Table()": true,
+		"doc::Table::operator==(doc::Table const&)": false, "doc::Table::operator()(int)": false, "doc::Table::operator bool()": false,
+		"doc::Table::~Table()": false, "doc::Row::operator[](int)": false,
+	} {
+		if m := l.best(in("dedupe", function)); m.Score >= 0.4 != alike {
+			t.Errorf("%s: the best is %+v", function, m)
+		}
+	}
+}
+
+func TestAWordEndsAtAnyPunctuationOrScript(t *testing.T) {
+	const text = "drop_name\u2014it \u201cgrow\u201d serve\u2192free\u00a0twice \u51fd\u6570parse\u8d8a\u754c caf\u00e9s nai\u0308ve \xffbad"
+	want := []string{"drop_name", "grow", "serve", "free", "twice", "\u51fd\u6570", "parse", "\u8d8a\u754c", "caf\u00e9s", "nai\u0308ve", "bad"}
+	if got := slices.Collect(words(text)); !slices.Equal(got, want) {
+		t.Errorf("got %q", got)
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -131,28 +133,54 @@ func eachByLength(s Statement, fn func(word string) bool) {
 
 const shortestWord = 3
 
+// words yields the runs of letters and digits of one script, since Chinese, for one, puts no space round a function's name.
 func words(text string) func(yield func(string) bool) {
 	return func(yield func(string) bool) {
-		for i := 0; i < len(text); i++ {
-			end := wordEnd(text, i)
-			if end-i >= shortestWord && !yield(text[i:end]) {
+		start, open := 0, noScript
+		for i, r := range text {
+			next := scriptOf(r, open)
+			if next == open {
+				continue
+			}
+			if open != noScript && i-start >= shortestWord && !yield(text[start:i]) {
 				return
 			}
-			i = end
+			start, open = i, next
+		}
+		if open != noScript && len(text)-start >= shortestWord {
+			yield(text[start:])
 		}
 	}
 }
 
-func wordEnd(text string, i int) int {
-	for i < len(text) && inWord[text[i]] {
-		i++
+type script uint8
+
+const (
+	noScript script = iota // of spaces and punctuation
+	latin
+	otherScript
+)
+
+// scriptOf gives an accent the script of the letter before it.
+func scriptOf(r rune, before script) script {
+	switch {
+	case r < utf8.RuneSelf && inName[r]:
+		return latin
+	case r < utf8.RuneSelf:
+		return noScript
+	case unicode.IsMark(r):
+		return before
+	case unicode.Is(unicode.Latin, r):
+		return latin
+	case unicode.IsLetter(r) || unicode.IsDigit(r):
+		return otherScript
 	}
-	return i
+	return noScript
 }
 
 func isDigit(b byte) bool { return '0' <= b && b <= '9' }
 
-var inWord = func() (table [256]bool) {
+var inName = func() (table [256]bool) {
 	for b := range table {
 		isLetter := 'a' <= b|0x20 && b|0x20 <= 'z'
 		table[b] = isLetter || isDigit(byte(b)) || b == '_' || b >= 0x80

@@ -11,6 +11,7 @@ import (
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/client"
 	"tallowreach.example/echomem/internal/tools/importer/crashlog"
+	"tallowreach.example/echomem/internal/tools/importer/sarif"
 )
 
 // MostQuestions is how many of a log's faults are asked about.
@@ -19,6 +20,9 @@ const MostQuestions = 20
 // Questions returns what to ask a node, to learn what is like a file: each fault of a crash log as an import would publish it, or else the text.
 func Questions(file io.Reader, options Options) (questions []client.Example, warnings []string, err error) {
 	options, file = options.withShared(), inUTF8(file)
+	if options.Project, err = sarif.ProjectName(options.Project); err != nil {
+		return nil, nil, err
+	}
 	head, err := io.ReadAll(io.LimitReader(file, claim.MaxBody+1))
 	if err != nil {
 		return nil, nil, err
