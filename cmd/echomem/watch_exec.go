@@ -2,23 +2,22 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tallowreach.example/echomem/internal/disk"
 	"tallowreach.example/echomem/internal/pause"
 )
 
 const (
-	// longestLeftCommand bounds the wait for a command that a killed pager left. It may have started a daemon, which has the lock for good.
+	// longestLeftCommand bounds the wait for a command that a killed pager left.
 	longestLeftCommand = 5 * time.Minute
 	leftCommandPoll    = 100 * time.Millisecond
 )
 
-// A turn is a lock beside a pager's state, which its command inherits. A command outlives a pager that is killed,
+// A turn is a lock beside a pager's state, which is held while its command runs. A command outlives a pager that is killed,
 // and the next pager must not deliver later reports before it.
 type turn struct{ lock *os.File }
 
@@ -47,10 +46,29 @@ func (s *session) awaitTurn(state string) (turn, error) {
 	}
 }
 
-func (t turn) passTo(cmd *exec.Cmd) { cmd.ExtraFiles = []*os.File{t.lock} }
+// keepTurn is a script that is told a process id, and lives on after its input has ended for as long as that process does.
+const keepTurn = `read -r pid || exit; read -r _; while kill -0 "$pid"; do sleep 0.1; done`
 
-// end also takes the lock from anything that the command has left running.
-func (t turn) end() {
-	_ = unix.Flock(int(t.lock.Fd()), unix.LOCK_UN) // or else the next delivery waits
-	_ = t.lock.Close()
+// run runs a command. Another process keeps the lock meanwhile, since the command's own descriptors are its user's.
+func (t turn) run(cmd *exec.Cmd) error {
+	keeper := exec.Command("sh", "-c", keepTurn)
+	keeper.ExtraFiles = []*os.File{t.lock}
+	input, err := keeper.StdinPipe()
+	if err != nil {
+		return err
+	}
+	if err := keeper.Start(); err != nil {
+		return err
+	}
+	defer func() {
+		_ = keeper.Process.Kill()
+		_ = keeper.Wait() // which closes input
+	}()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintln(input, cmd.Process.Pid) // the report goes out even if the keeper has died
+	return cmd.Wait()
 }
+
+func (t turn) end() { _ = t.lock.Close() }

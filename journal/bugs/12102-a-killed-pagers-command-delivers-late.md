@@ -1,12 +1,14 @@
-# 12102. A killed pager's command delivers a rise after its fall
+# 12102, 13001 and 13002. A killed pager's command delivers a rise after its fall
 
 A model testing real processes killed a pager whose `--exec` was slow. The next pager repeated the rise and delivered the fall, and then the old command delivered its rise.
 
-Nothing ended the command or waited for it. It now inherits a lock beside the state, for that one delivery, and the next pager waits for the lock.
+Nothing ended the command or waited for it. A small shell now keeps a lock beside the state for as long as the command runs, and the next pager waits for the lock.
 A signal at the pager's death would reach only the shell, and not the program that it runs.
 
-The wait ends after 5 minutes, since a daemon that the command started would hold up every page. A command that takes longer can still come late.
+The wait ends after 5 minutes, so that a hung command does not hold up every page. A command that takes longer can still come late.
 
-`TestAPagerWaitsForTheCommandThatAKilledOneLeft` shows it.
+At first the command itself inherited the lock, as descriptor 3. A model that tested that lost every page of `--exec 'cat >&3' 3>>pages` into the lock file (13001), and found that `exec 3>&1` dropped the lock (13002).
+
+`TestAPagerWaitsForTheCommandThatAKilledOneLeft` and `TestACommandKeepsTheDescriptorsThatItsPagerWasGiven` show these.
 
 Topic: Watches and the pager
