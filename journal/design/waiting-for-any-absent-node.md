@@ -12,7 +12,7 @@ A node led no drop while any permanent node was away and its own disk was still 
 | | As it is | With the wait |
 | --- | --- | --- |
 | One node of ten is cut off, on real processes, for 45 s under `--at-least 8s --grace 3s` | The count is 1 | It is 2, and no drop came |
-| 44 tests of cuts and absences in the simulation | | 9 fail. In the seven that were read, a node is away and no cut comes, or none reaches all |
+| 44 tests of cuts and absences in the simulation | | 9 fail. In the eight that were read, a node is away and no cut comes, or none reaches all |
 
 ## Why it was not kept
 
