@@ -2,8 +2,9 @@
 
 import base64
 import hashlib
+import struct
 from datetime import UTC, datetime, timedelta
-from typing import Any
+from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 
@@ -86,8 +87,30 @@ class Signer:
         self.curator: bool = fields.get(30, False)
 
 
-def id_of(request: Json, signer: Signer, after: int = 0, seen: bytes = b"") -> str:
-    """Returns the id that a request must get. Only `after` and a resolve's `seen` are the node's choice."""
+class Listing(NamedTuple):
+    """What a resolve says that its node held."""
+
+    seen: bytes = b""
+    named: bytes = b""
+
+    def lists(self, origin: str, date: int) -> bool:
+        tags = bytes(4), digest(origin)[:4]
+        spans = struct.iter_unpack(">4sQQ", self.seen)
+        return any(tag in tags and first <= date <= last for tag, first, last in spans)
+
+    def names(self, claim_id: str) -> bool:
+        return (bytes.fromhex(claim_id[17:33]),) in struct.iter_unpack("8s", self.named[8:])
+
+    def names_from(self) -> float:
+        """Returns the date from which a claim needs a name."""
+        return int.from_bytes(self.named[:8]) if self.named else float("inf")
+
+
+UNLISTED = Listing()
+
+
+def id_of(request: Json, signer: Signer, after: int = 0, listing: Listing = UNLISTED) -> str:
+    """Returns the id that a request must get. Only `after` and a resolve's listing are the node's choice."""
     q, parents = request, sorted(set(request.get("parents", [])))
     at = micros(q.get("at") or q["default_at"])
     newest = [b"", digest(q.get("key", "")), q.get("method", ""), q.get("same_as", "")]
@@ -106,9 +129,9 @@ def id_of(request: Json, signer: Signer, after: int = 0, seen: bytes = b"") -> s
         [[piece["uri"], b""] for piece in q.get("evidence", [])],
         round(q["confidence"] * 10000) if "confidence" in q else None,
         sum(DROPS[part] for part in q.get("drop", [])),
-        *(0, q.get("run", ""), b"", after, *newest, built, b"", 0, 0, fixed, seen),
+        *(0, q.get("run", ""), b"", after, *newest, built, b"", 0, 0, fixed, *listing),
     ]
-    payload = encode(items[: {1: 13, 2: 14, 4: 16, 6: 21, 8: 26}[version]])
+    payload = encode(items[: {1: 13, 2: 14, 4: 16, 6: 21, 8: 27}[version]])
     latest = max([after + 1 if after else at] + [clock(p) + 1 for p in parents])
     return f"{latest:016x}-{hashlib.sha256(payload).hexdigest()}"
 

@@ -87,6 +87,8 @@ class Calls:
         )
         if held or not (rebooted or self.history.lost_disk(e["node"], ready, e["t1"])):
             return False
+        if q["kind"] == "resolve":  # after a refill it needs no contrary claim
+            return self.history.lost_disk(e["node"], ready, e["t1"])
         return any(
             c.kind in opposite and c.own_time >= at and self.history.sent[c.id] < e["t1"]
             for c in own
@@ -119,6 +121,12 @@ class Calls:
     def may_have_expired(self, claim_id: str, call: Json) -> bool:
         return self.policy and clock(claim_id) / 1e6 < call["t1"] - AT_LEAST
 
+    def stranded(self, c: Claim, e: Json) -> bool:
+        """Tells whether a 410 is for a pending claim that waits only for parents which may have expired."""
+        missing = e["reply"].get("missing", [])
+        gone = all(i in c.parent_ids and self.may_have_expired(i, e) for i in missing)
+        return e["reply"]["type"] == "urn:echomem:parent-expired" and bool(missing) and gone
+
     def owed(self, c: Claim, call: Json) -> bool:
         return any(self.history.owes(call, ack) for ack in self.acks[c])
 
@@ -145,7 +153,7 @@ class Calls:
             if e["code"] == 200 and c.finding:
                 self.claim(c, e["reply"], e)
             if not self.may_have_expired(name, e):
-                self.want("horizon", e["code"] != 410, e)
+                self.want("horizon", e["code"] != 410 or self.stranded(c, e), e)
                 self.want("coverage", e["code"] == 200 or not self.owed(c, e), "an owed claim:", e)
 
     def finding(self, e: Json, finding: str) -> None:

@@ -1,11 +1,21 @@
 """The counting rules, from docs/reference/counting.md and docs/concepts.md alone."""
 
-import struct
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import lru_cache
 
-from blocks import REVOCATION, STATEMENTS, VOID, Json, Signer, clock, finding_id, micros, read_record
+from blocks import (
+    REVOCATION,
+    STATEMENTS,
+    UNLISTED,
+    VOID,
+    Json,
+    Signer,
+    clock,
+    finding_id,
+    micros,
+    read_record,
+)
 
 
 class Claim:
@@ -19,7 +29,7 @@ class Claim:
         self.own_time = after + 1 if after else self.at
         # A time is twice a date, and one more if it is that of code.
         self.code_time = 2 * micros(request["built_at"]) + 1 if "built_at" in request else 2 * self.at
-        self.seen = b""  # of a resolve
+        self.listing = UNLISTED  # of a resolve
         self.run: str = request.get("run", "")
         self.key: str = request.get("key", "")
         self.parent_ids: list[str] = sorted(set(request.get("parents", [])))
@@ -61,6 +71,14 @@ def withdrawals(records: frozenset[str]) -> tuple[set[str], list[tuple[str, int,
     fields = [read_record(r)[1] for r in records]
     voids = [(f[4], f.get(12, 0), f.get(13, 0)) for f in fields if f[2] == VOID]
     return {f[4] for f in fields if f[2] == REVOCATION}, voids
+
+
+def is_listed(c: Claim, resolves: list[Claim]) -> bool:
+    """Tells whether a claim's own `at` is listed for it."""
+    naming = [r for r in resolves if r.listing.names(c.id)]
+    if any(r.parent_ids == [c.id] and r.listing.names_from() == clock(c.id) for r in naming):
+        return True  # as a resolve that was published pending names its parent
+    return any(r.listing.lists(c.origin, c.at) for r in resolves if naming or c.at < r.listing.names_from())
 
 
 @dataclass
@@ -183,20 +201,24 @@ class Reckoning:
                     if r.run:
                         users[r.run].add(c.origin)
         resolves = [c for c in members if c.kind == "resolve" and c not in self.withdrawn]
-        fixed = max((c.at for c in resolves if "default_at" not in c.request), default=0)
-        listed = {first for c in resolves for _, first, _ in struct.iter_unpack(">IQQ", c.seen)}
+        return standing, len({c.origin for c in standing if self._is_open(c, dates, resolves)})
 
-        def is_open(c: Claim) -> bool:
-            """No finding here has so many dates that a resolve joins them into spans."""
-            plain = {r.code_time for r in self._live(c) if not r.run}
-            times = plain | {dates[r.run].time() for r in self._live(c) if r.run}
-            if len(plain) > 1 and not all(t % 2 for t in plain):
-                times -= plain - {max(plain)}
-                if c.at not in listed:
-                    return True
-            return any(t // 2 >= fixed if t % 2 else listed.isdisjoint((t // 2, c.at)) for t in times)
+    def _is_open(self, c: Claim, dates: dict[str, Date], resolves: list[Claim]) -> bool:
+        plain = {r.code_time for r in self._live(c) if not r.run}
+        times = plain | {dates[r.run].time() for r in self._live(c) if r.run}
+        itself = is_listed(c, resolves)
+        if len(plain) > 1 and not all(t % 2 for t in plain):
+            times -= plain - {max(plain)}
+            if not itself:
+                return True
 
-        return standing, len({c.origin for c in standing if is_open(c)})
+        def is_closed(date: int, of_code: int) -> bool:
+            if of_code:
+                return any(date < r.at for r in resolves if "default_at" not in r.request)
+            of_a_root = date != c.at and any(r.listing.lists(c.origin, date) for r in resolves)
+            return itself or of_a_root
+
+        return not all(is_closed(*divmod(t, 2)) for t in times)
 
     def _numbers(self, members: list[Claim]) -> Json:
         standing, still_open = self._judge(members)

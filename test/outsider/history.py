@@ -10,7 +10,7 @@ from itertools import combinations
 from pathlib import Path
 from typing import TypeVar
 
-from blocks import Json, Signer, clock, decode, id_of, micros, stamp
+from blocks import UNLISTED, Json, Listing, Signer, clock, decode, id_of, micros, stamp
 from counting import Claim, Reckoning
 from scenarios import SCENARIOS
 
@@ -91,29 +91,31 @@ class History:
                 self.families[c.family].append(c)
 
     def _rebuild(self) -> None:
-        """Makes claims of the requests. A node may choose `after` and `seen`, and correct a default time."""
-        chosen: dict[tuple[bytes, int], set[tuple[int, int, bytes]]] = defaultdict(set)
+        """Makes claims of the requests. A node chooses `after` and a listing, and may move a default time."""
+        chosen: dict[tuple[bytes, int], set[tuple[int, int, Listing]]] = defaultdict(set)
         for block in self.events["block"]:
             items = decode(base64.b64decode(block["payload"]))[0]
-            chosen[items[3], items[4] % 10**6].add((items[4], sum(items[15:16]), b"".join(items[25:26])))
+            chosen[items[3], items[4] % 10**6].add((items[4], sum(items[15:16]), Listing(*items[25:27])))
         exported = {block["id"] for block in self.events["block"]}
         for e in self.events["publish"]:
             signer = self.signers[e["agent"]]
             for q, family, result in zip(e["requests"], e["families"], results(e), strict=True):
                 given = micros(q.get("at") or q["default_at"])
-                tried = chosen[signer.id, given % 10**6] | {(given, 0, b"")}
+                tried = chosen[signer.id, given % 10**6] | {(given, 0, UNLISTED)}
                 if "id" in result and result["id"] != id_of(q, signer):
-                    tried |= {(micros(result["at"]), after, b"") for after in (0, clock(result["id"]) - 1)}
+                    tried |= {
+                        (micros(result["at"]), after, UNLISTED) for after in (0, clock(result["id"]) - 1)
+                    }
                 movable = self.wrong_clocks and "at" not in q
                 # Only its block tells a resolve's id. One whose block no node gave is in no look either.
                 unread = q["kind"] == "resolve" and "id" in result and result["id"] not in exported
-                for at, after, seen in {(micros(result["at"]), 0, b"")} if unread else tried:
+                for at, after, listing in {(micros(result["at"]), 0, UNLISTED)} if unread else tried:
                     if at != given and not (movable and (at - given) % 10**6 == 0):
                         continue
                     dated = q if at == given else q | {"at": stamp(at / 1e6)}
-                    claim_id = result["id"] if unread else id_of(dated, signer, after, seen)
+                    claim_id = result["id"] if unread else id_of(dated, signer, after, listing)
                     c = self.claims.setdefault(claim_id, Claim(claim_id, dated, signer, after, family))
-                    c.seen = seen
+                    c.listing = listing
                     self.sent[c.id] = min(e["t0"], self.sent.get(c.id, e["t0"]))
                     if result.get("id") == c.id:
                         self.acks.append(Ack(c, e, result, self._excused(e, result)))

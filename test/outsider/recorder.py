@@ -1,6 +1,7 @@
 """Calls to a lab, over HTTP and through the commands, and the record of them."""
 
 import asyncio
+import base64
 import contextlib
 import json
 import os
@@ -94,6 +95,29 @@ async def listing(node: Node, path: str, field: str) -> tuple[Json, list[Any]]:
     return first, items
 
 
+def claims_before(event_id: str) -> bytes:
+    """Returns the varint with which a feed's event id begins. The rest differs from one feed to another."""
+    raw = base64.urlsafe_b64decode(event_id + "==")
+    return next((raw[: i + 1] for i, byte in enumerate(raw) if byte < 0x80), b"")
+
+
+async def has_caught_up(node: Node, path: str, position: str) -> bool:
+    """Tells whether a stream is where a new one would begin, so that it has said all, right or wrong."""
+    is_feed, writer = path == "/v1/feed", None
+    try:
+        async with asyncio.timeout(5):
+            reader, writer = await asyncio.open_connection(node.host, node.port)
+            writer.write(request(node, path if is_feed else f"{path}&from=now"))
+            await reader.readuntil(b"\nid: ")
+            end = (await reader.readline()).decode().strip()
+    except NO_ANSWER:
+        return False
+    finally:
+        if writer:
+            writer.close()
+    return claims_before(position) == claims_before(end) if is_feed else position == end
+
+
 class Recorder:
     """Writes a lab's record, an event a line."""
 
@@ -106,6 +130,7 @@ class Recorder:
         self._ids: dict[str, set[str]] = defaultdict(set)
         self._findings: dict[str, Json] = defaultdict(dict)
         self._exported: set[str] = set()
+        self._positions: dict[tuple[Node, str], str] = {}  # the last event id of each stream, by its path
 
     def log(self, op: str, **event: Any) -> None:
         self.file.write(json.dumps({"op": op, "t": time.time(), **event}) + "\n")
@@ -126,7 +151,7 @@ class Recorder:
         return process.returncode
 
     async def explain(self, node: Node, claim_id: str) -> None:
-        """Fetches a block to which its node must have given an `after` or a `seen`."""
+        """Fetches a block to which its node must have given an `after` or a listing."""
         if claim_id not in self.explained:
             event = await call(node, f"/v1/claims/{claim_id}/block?stale=true")
             if event["code"] == 200:
@@ -216,16 +241,34 @@ class Recorder:
             except Refused as refusal:
                 self.log("note", refused=str(refusal))
                 before = None
-            await asyncio.sleep(3)  # for the streams
+            if not before or before != await self.state(same=True):
+                await asyncio.sleep(3)
+                continue
+            await self.wait_for_streams()
             ended = time.time()
             await asyncio.sleep(1)
-            if before and before == await self.state(same=True):
+            if before == await self.state(same=True):
                 self.log("audit", name=name, purpose=purpose, ended=ended)
                 return
         self.log("unsettled", name=name)
 
+    async def wait_for_streams(self) -> None:
+        """Waits for each stream to catch up. One that has not after 40 s is judged as it stands."""
+        deadline = time.time() + 40
+        for node, path in list(self._positions):
+            while not await has_caught_up(node, path, self._positions[node, path]) and time.time() < deadline:
+                await asyncio.sleep(0.25)
+
     async def follow(self, node: Node, path: str) -> None:
-        """Reads a stream for ever. It resumes after a break, and starts afresh after a 410."""
+        """Reads a stream until it is cancelled."""
+        self._positions[node, path] = ""
+        try:
+            await self._follow(node, path)
+        finally:
+            del self._positions[node, path]
+
+    async def _follow(self, node: Node, path: str) -> None:
+        """Resumes after a break, and starts afresh after a 410."""
         position = ""
         while True:
             writer = None
@@ -249,6 +292,7 @@ class Recorder:
                             events.append([data["id"], data["count"], data.get("fell", False)])
                     if events:
                         self.log("stream", node=node.name, path=path, events=events)
+                    self._positions[node, path] = position
             except NO_ANSWER:
                 pass
             finally:
