@@ -15,6 +15,7 @@ A model found this when it set out to record labs of 0.6.0. It is a bug of the t
 
 Its audit also gave the streams 3 s, which is [12850](12850-the-audit-took-silence-for-the-end-of-a-watch.md) again. It now waits until each is where a new one would begin, for up to 40 s.
 
-**Test.** `test/outsider/judge.py` itself.
+**Test.** `test/outsider/judge.py` itself. We recorded each of its ten labs once, at level 6, with seed 1 and 30 s of faults in place of 120.
+Nine kept every promise. In `power` one retried retraction got the 410 of [5880](5880-a-pending-retraction-elsewhere-refuses-a-retry.md), which is open and is not excused.
 
 Topic: Tests
