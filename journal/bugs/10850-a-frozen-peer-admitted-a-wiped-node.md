@@ -16,7 +16,8 @@ An earlier attempt had the node treat that sign as a pause. That worked for one 
 ## Cost and what is left
 
 A node whose clock is over a second fast gets only the peer's own watermark from the first heartbeat of a new link, and the others' from the next ones.
-The frozen machine's own answers are still as of their `synced_at`, for 4.3 s. A freeze of under a second is missed, and so is one that a wiped node's slow clock matches.
+The frozen machine's own answers are still as of their `synced_at`, for 4.3 s. A model that tested the rule showed what it misses: a freeze of under 5 s, which the links outlive (13100). A peer whose clock is slower than the freeze was long hides it too.
+It also showed a cost: a wiped node with a fast clock stays out if a split begins during its refill (13102).
 
 `TestFrozenPeersAdmitNobodyByTheirOldWatermarks` in the simulation fails without the rule.
 

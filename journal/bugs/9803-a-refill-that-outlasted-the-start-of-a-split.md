@@ -13,7 +13,8 @@ A node that has lost its majority says when it last had one, in a new field that
 The first form had two faults:
 
 - **A node that heard of its disk's earlier epoch only after its admission began again from that moment**, and so stayed out, on two seeds of four. It had been taken for old all along, so its evidence now stays. It is still admitted a second time, since that is what records the refill.
-- **An age has no bound now, so a peer whose clocks had stood still could vouch for any later moment.** A node therefore tells nothing from before a pause that it has noticed, and the receiver adds to the age however far the sender's wall clock is behind its own. It would take a frozen peer and a clock that is slow by as much.
+- **An age has no bound now, so a peer whose clocks had stood still could vouch for any later moment.** A node therefore tells nothing from before a pause that it has noticed, and the receiver adds to the age however far the sender's wall clock is behind its own.
+  A model that tested this hid the freeze with a receiver's clock that was an hour slow (13101). So nothing is inherited from a sender that is over a second ahead. It would now take a frozen peer, and a clock that is slow by just as much.
 
 ## Cost and what is left
 
