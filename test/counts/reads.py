@@ -211,12 +211,15 @@ async def check(node, m, p, base, share, order=None, asker=True):
             f
             for f, s in m.said.items()
             if not s.same
-            and s.subject not in judged
-            and not any(c.states and not c.copy and m.origin(c) == me for c in m.inf[f])
+            and not any(m.said[g].subject in judged for g in m.group[f])
+            and not any(c.states and not c.copy and m.origin(c) == me for g in m.group[f] for c in m.inf[g])
             and reported(m.ev[f].n)
             and reported(m.jev[f].n)
             and m.jev[f].n["open_count"] < want
         ]
+        # Of a joined bug's members that need a witness, any one is given.
+        given = [x["id"] for x in r["findings"]]
+        ok = [f for f in ok if f == next((g for g in given if g in ok and g in m.group[f]), f)]
         differ(
             "next",
             sorted(x["id"][:6] for x in r["findings"]),
