@@ -7,7 +7,7 @@ import (
 	"tallowreach.example/echomem/client"
 )
 
-func TestMCPGuardTakesNoCopyForAFirstGiver(t *testing.T) {
+func TestMCPGuardMakesNoWitnessOfACopy(t *testing.T) {
 	t.Parallel()
 	node := startMCPLab(t, 1)[0]
 	const me, other, sweeper = 0, 1, 2
@@ -20,7 +20,7 @@ func TestMCPGuardTakesNoCopyForAFirstGiver(t *testing.T) {
 		givers  []giver
 		refused bool
 	}{
-		"another's copy":             {[]giver{{sweeper, true}}, false},
+		"another's copy":             {[]giver{{sweeper, true}}, true},
 		"a copy, then the original":  {[]giver{{sweeper, true}, {other, false}}, true},
 		"a copy, then my original":   {[]giver{{sweeper, true}, {me, false}}, false},
 		"my copy":                    {[]giver{{me, true}}, true},
@@ -37,6 +37,17 @@ func TestMCPGuardTakesNoCopyForAFirstGiver(t *testing.T) {
 			t.Errorf("after %s: %s", subject, said)
 		}
 	}
+}
+
+func TestMCPGuardKnowsACopyBeneathADerivation(t *testing.T) {
+	t.Parallel()
+	node, hash := startMCPLab(t, 1)[0], strings.Repeat("a1", 32)
+	ann := node.Node.Client(0)
+	copied, err := ann.Publish(t.Context(), client.Request{Kind: client.Observe, Subject: "bug", Verdict: "reported", Copy: true, Evidence: []client.Evidence{{SHA256: hash}}})
+	must(t, err)
+	_, err = ann.Publish(t.Context(), client.Request{Kind: client.Derive, Subject: "bug", Verdict: "exploitable", Parents: []string{copied.ID}})
+	must(t, err)
+	connectAgent(t, node, 0).refused("observe", object{"subject": "bug", "verdict": "exploitable", "evidence": []object{{"sha256": hash}}}, "use relay")
 }
 
 func TestMCPGuardKnowsTheEvidenceOfAWholeGroup(t *testing.T) {

@@ -1,7 +1,6 @@
 package mcp
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -36,7 +35,7 @@ func (s *server) guard(ctx context.Context, request client.Request) error {
 	}
 	return fmt.Errorf("nothing was published: other agents already gave all of this evidence for this finding, or you gave it as a copy, so it is not your own observation. "+
 		"To pass it on, use relay with parent %s. If you reproduced it yourself, observe with the evidence of your own run; "+
-		"where your file has the same path as theirs, give its sha256", source)
+		"where your file has the same path as theirs, give its sha256. If you ran the tool and only copies of your log came first, use report with mine", source)
 }
 
 var errNoEvidence = errors.New("observe needs evidence that your own work produced. " +
@@ -80,7 +79,7 @@ func (s *server) copiedFrom(ctx context.Context, request client.Request) (claimI
 	if err != nil || slices.ContainsFunc(traces, trace.isOwn) {
 		return "", err
 	}
-	return cmp.Or(traces[0].source().Claim, traces[0].ownCopy), nil
+	return traces[0].source().Claim, nil
 }
 
 // findingsOfBug returns the findings that would count as one with an observation's. The node may lack any of them.
@@ -169,7 +168,7 @@ func visitWitnesses(e client.Explanation, visit func(client.GivenEvidence)) {
 	for _, w := range e.Witnesses {
 		pieces := append([]client.Evidence{{SHA256: endingHash(w.ID)}, {SHA256: e.Finding.ID}}, w.Evidence...)
 		for _, piece := range append(pieces, quotedIn(w.Body)...) {
-			visit(client.GivenEvidence{Evidence: piece, Claim: w.ID, Origin: w.Origin})
+			visit(client.GivenEvidence{Evidence: piece, Claim: w.ID, Origin: w.Origin, Copy: w.Copied})
 		}
 	}
 }
@@ -181,12 +180,11 @@ const cutMark = "…"
 //
 // Equal hashes are the same evidence wherever it lies, and different hashes never are. A piece without a
 // hash goes by its URI. So does one whose URI means the same on every machine, if nobody else hashed it.
-// A copy is never the first giver, since the agent that ran the tool may come after it.
+// A copy is the source only of a piece that nothing else gave, and then that piece is nobody's own.
 type trace struct {
 	piece         client.Evidence
 	agent         string // who observes
 	shown         *shown
-	ownCopy       string // a claim in which that agent said that somebody else saw the piece
 	same, sameURI client.GivenEvidence
 	hashDiffers   bool
 }
@@ -212,7 +210,7 @@ func (t *trace) follow(ctx context.Context, node *client.Client, finding string)
 			}
 			t.meet(known)
 			// Past the first giver, only another hash at the URI could matter.
-			past := t.same.Claim != "" && known.Claim >= t.same.Claim
+			past := t.same.Claim != "" && !t.same.Copy && known.Claim >= t.same.Claim
 			if past && (asked.URI == "" || t.source() == t.same) || t.hashDiffers && asked.URI != "" {
 				break
 			}
@@ -248,13 +246,8 @@ func (t *trace) meet(known client.GivenEvidence) {
 	}
 	start, cut := strings.CutSuffix(t.piece.URI, cutMark)
 	atURI := known.URI != "" && (known.URI == t.piece.URI || cut && start != "" && strings.HasPrefix(known.URI, start))
-	same := hashOf(t.piece) == hashOf(known.Evidence) || atURI && t.piece.SHA256 == ""
 	switch {
-	case known.Copy:
-		if same && known.Origin == t.agent {
-			t.ownCopy = known.Claim
-		}
-	case same:
+	case hashOf(t.piece) == hashOf(known.Evidence), atURI && t.piece.SHA256 == "":
 		t.same = earlier(t.same, known)
 	case atURI && (known.SHA256 != "" || known.Withheld): // a withheld piece may have a hash, and it is not t's
 		t.hashDiffers = true
@@ -266,9 +259,9 @@ func (t *trace) meet(known client.GivenEvidence) {
 // isOwn reports whether the piece may be from the agent's own work.
 func (t trace) isOwn() bool {
 	if first := t.source(); first.Claim != "" {
-		return first.Origin == t.agent
+		return first.Origin == t.agent && !first.Copy
 	}
-	return t.ownCopy == ""
+	return true
 }
 
 func (t trace) source() client.GivenEvidence {
@@ -278,9 +271,13 @@ func (t trace) source() client.GivenEvidence {
 	return earlier(t.same, t.sameURI)
 }
 
-// earlier goes by the claims' ids, which start with their times. A trace meets a derivation before the roots beneath it.
+// earlier goes by the claims' ids, which start with their times, and puts copies last. A trace meets a derivation before the roots beneath it.
 func earlier(a, b client.GivenEvidence) client.GivenEvidence {
-	if a.Claim == "" || b.Claim != "" && b.Claim < a.Claim {
+	precedes := b.Claim < a.Claim
+	if a.Copy != b.Copy {
+		precedes = a.Copy
+	}
+	if a.Claim == "" || b.Claim != "" && precedes {
 		return b
 	}
 	return a

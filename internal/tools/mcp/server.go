@@ -7,7 +7,7 @@
 // the ids of the finding and its first 25 witnesses, the URIs in their bodies, and the same for the
 // witnesses beneath its derivations. A hash matches that hash anywhere, and a URI alone matches
 // that URI. A remote URI with a hash also matches that URI, if nobody gave it another hash. A piece
-// belongs to the earliest claim that gave it, and is no copy.
+// belongs to the earliest claim that gave it, and is no copy. One that only copies gave is nobody's own.
 //
 // Structured content has the escapes of invisible characters as text, since a host decodes it
 // before a model reads it. A program that needs the exact text decodes the JSON after the headline.
