@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
+
+	"tallowreach.example/echomem/internal/pause"
 )
 
 // A medium is a folder or a server as it is: it may write in place, claim what it has not done, or never return.
@@ -27,9 +30,11 @@ var errOther = errors.New("it gives other bytes for the file")
 type store struct {
 	medium
 	watch watch
+	// missMemory is how long a cache may go on saying that a file is missing, once it has said so.
+	missMemory time.Duration
 }
 
-func checked(m medium) Store { return &store{medium: m} }
+func checked(m medium) Store { return &store{medium: m, missMemory: silenceLimit} }
 
 // Put writes only over a file that is known to be bad, since an upload that breaks off may leave a part in its place.
 func (s *store) Put(ctx context.Context, hash Hash, data []byte) error {
@@ -43,10 +48,22 @@ func (s *store) Put(ctx context.Context, hash Hash, data []byte) error {
 	if err := s.watch.await(ctx, hash, func(moved func()) error { return s.write(writing, name, data, moved) }); err != nil {
 		return err
 	}
-	if err := s.verify(ctx, hash, len(data)); err != nil {
+	if err := s.readBack(ctx, hash, len(data)); err != nil {
 		return fmt.Errorf("it took the file, and does not give it back: %w", err)
 	}
 	return nil
+}
+
+// readBack is verify for a file that has just been written. It outlasts a cache's memory of the read before that.
+func (s *store) readBack(ctx context.Context, hash Hash, size int) error {
+	for began := time.Now(); ; {
+		err := s.verify(ctx, hash, size)
+		if !errors.Is(err, ErrMissing) || time.Since(began) >= s.missMemory {
+			return err
+		} else if err := pause.For(ctx, time.Second); err != nil {
+			return err
+		}
+	}
 }
 
 // verify returns nil if the store gives the file whole.

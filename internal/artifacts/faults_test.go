@@ -60,6 +60,7 @@ func TestAnAcknowledgedFileStaysWholeInAnUnsoundServer(t *testing.T) {
 		host := httptest.NewServer(u)
 		t.Cleanup(host.Close)
 		s, acknowledged := at(t, host.URL, ""), map[string][]byte{}
+		s.(*store).missMemory = 0 // this server has no cache
 		for step := range 400 {
 			data := bytes.Repeat([]byte{byte(step % 20)}, 9000)
 			if hash := sha256.Sum256(data); s.Put(t.Context(), hash, data) == nil {
@@ -147,13 +148,42 @@ func TestOnlySilenceEndsACall(t *testing.T) {
 	})
 }
 
-func TestOtherUsersCanReadAFileWhateverTheUmask(t *testing.T) {
-	dir := t.TempDir()
+// caching is a medium that repeats a miss for some time.
+type caching struct {
+	slow
+	memory time.Duration
+	until  time.Time
+}
+
+func (c *caching) open(ctx context.Context, name string) (io.ReadCloser, error) {
+	if c.held == nil {
+		c.until = time.Now().Add(c.memory)
+	}
+	if time.Now().Before(c.until) {
+		return nil, ErrMissing
+	}
+	return c.slow.open(ctx, name)
+}
+
+func TestAPutOutlastsARememberedMiss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		must(t, checked(&caching{memory: 30 * time.Second}).Put(t.Context(), hash, []byte("input")))
+		if err := checked(&caching{memory: time.Hour}).Put(t.Context(), hash, []byte("input")); !errors.Is(err, ErrMissing) {
+			t.Errorf("a file that is never given back gives %v", err)
+		}
+	})
+}
+
+func TestOnlyTheFoldersWritersGainOnTheUmask(t *testing.T) {
 	defer syscall.Umask(syscall.Umask(0o077))
-	must(t, at(t, dir, "").Put(t.Context(), hash, []byte("input")))
-	info, err := os.Stat(filepath.Join(dir, hex.EncodeToString(hash[:])))
-	if must(t, err); info.Mode() != 0o644 {
-		t.Errorf("its mode is %v", info.Mode())
+	for folder, want := range map[fs.FileMode]fs.FileMode{0o700: 0o600, 0o755: 0o600, 0o770: 0o640, 0o775: 0o640, 0o777: 0o644} {
+		dir := t.TempDir()
+		must(t, os.Chmod(dir, folder))
+		must(t, at(t, dir, "").Put(t.Context(), hash, []byte("input")))
+		info, err := os.Stat(filepath.Join(dir, hex.EncodeToString(hash[:])))
+		if must(t, err); info.Mode() != want {
+			t.Errorf("in a folder of %v its mode is %v", folder, info.Mode())
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ func (f folder) write(_ context.Context, name string, data []byte, moved func())
 	if err != nil {
 		return err
 	}
-	_ = file.Chmod(0o644) // whatever the umask, since other nodes may be other users; some shares have no modes
+	_ = letWritersRead(root, file) // some shares have no modes
 	if err = errors.Join(writeFlushed(file, data, moved), file.Close()); err == nil {
 		err = root.Rename(temporary, name)
 	}
@@ -43,6 +43,28 @@ func (f folder) write(_ context.Context, name string, data []byte, moved func())
 	}
 	return errors.Join(unlessUnsupported(dir.Sync()), dir.Close())
 }
+
+// letWritersRead adds to what the umask left. Other nodes may be other users, and are among those who may write to the folder.
+func letWritersRead(root *os.Root, file *os.File) error {
+	dir, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	switch writers := dir.Mode() & 0o022; {
+	case writers == 0:
+		return nil
+	case writers == 0o020 && groupOf(info) == groupOf(dir):
+		return file.Chmod(info.Mode() | 0o040)
+	default:
+		return file.Chmod(info.Mode() | 0o044)
+	}
+}
+
+func groupOf(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Gid }
 
 func writeFlushed(file *os.File, data []byte, moved func()) error {
 	for part := range slices.Chunk(data, piece) {

@@ -1,4 +1,4 @@
-# 11600, 11605, 11608, 11609, 11610, 11619 and 11701. A store of artifacts is taken on trust
+# 11600, 11605, 11608, 11609, 11610, 11619, 11701 and 13151. A store of artifacts is taken on trust
 
 A model testing real processes found it. Each showed with an ordinary store:
 
@@ -21,5 +21,8 @@ Two first uploads of one file at the same time can still tear it in a server tha
 **Cost.** A new file crosses the line to the store twice, and one that is there once, as before. A store that can only be written is refused. Behind nginx, which passes no `100 Continue`, an upload to the store must still end within a minute.
 
 **Test.** `internal/artifacts/faults_test.go`.
+
+**13151, and the mode.** A model that tested this fix found that an nginx with `open_file_cache_errors` remembered the first read's miss, so every new file was refused. The read-back now goes on for 40 s while the file is missing. Such a store costs each new file the time of its cache, and one that keeps nothing is refused only after that wait. A first `PUT` with `If-None-Match` would bring back 11600 in a server that ignores that header.
+The mode was 0644, which in a folder of 0755 showed crash inputs to every local user. Now the umask stands, and only those who may write to the folder gain the right to read. If that is a group which the file does not get, the mode is still 0644.
 
 Topic: The API, clients and the page
