@@ -105,7 +105,7 @@ func (k *keyer) recallRuns(ctx context.Context, node *client.Client, lines []*pa
 	}
 	if len(byFinding) == 0 {
 		return nil
-	} else if err := k.awaitRefillIfOlder(ctx, node, lines[0].item.changed); err != nil {
+	} else if err := k.awaitRefillIfOlder(ctx, node, lines[0].item.changed, always); err != nil {
 		return err
 	}
 	findings := slices.Collect(maps.Keys(byFinding))

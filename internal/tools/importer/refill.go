@@ -14,6 +14,11 @@ import (
 
 const whyAwaited = "the node has yet to catch up and learn whether this file was imported before; if it was not, give --new"
 
+// likelyHeld is an age at which a file is taken to be within any far horizon, while no peer can say if there is one.
+const likelyHeld = time.Hour
+
+func always() bool { return true }
+
 // learn asks the node who imports, and what may have expired.
 func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, error) {
 	status, err := node.Status(ctx)
@@ -21,9 +26,8 @@ func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, 
 		return status, err
 	}
 	k.agent, k.level, k.farHorizon = status.Agent, status.FeatureLevel, status.FarHorizon
-	hasTotal := status.Policy != nil && status.Policy.Total > 0
-	alone := status.Roster > 1 && max(status.Connected, status.Reached) <= 1 && status.StandIn == ""
-	k.refillingSince, k.mayForget = status.RefillingSince, hasTotal || alone
+	k.refillingSince, k.hasTotal = status.RefillingSince, status.Policy != nil && status.Policy.Total > 0
+	k.alone = status.Roster > 1 && max(status.Connected, status.Reached) <= 1 && status.StandIn == ""
 	for _, horizon := range []*time.Time{status.Horizon, status.Loosened} {
 		if horizon != nil && horizon.After(k.expired) {
 			k.expired = *horizon
@@ -32,8 +36,8 @@ func (k *keyer) learn(ctx context.Context, node *client.Client) (client.Status, 
 	return status, nil
 }
 
-// awaitRefill waits while the node may lack the claims of an earlier import, unless the user says that there was none.
-func (k *keyer) awaitRefill(ctx context.Context, node *client.Client) error {
+// awaitRefill waits while the node may lack the claims of an earlier import, and that matters, unless the user says that there was none.
+func (k *keyer) awaitRefill(ctx context.Context, node *client.Client, matters func() bool) error {
 	for waited := time.Duration(0); ; waited += time.Second {
 		status, err := k.learn(ctx, node)
 		if err != nil || k.isNew {
@@ -46,7 +50,9 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client) error {
 			return nil
 		}
 		k.refilling = true
-		if !k.mayWait(waited) {
+		if !matters() {
+			return nil
+		} else if !k.mayWait(waited) {
 			return &client.Problem{Type: client.ProblemUndecided, Status: http.StatusServiceUnavailable, Detail: whyAwaited}
 		}
 		if err := pause.For(ctx, time.Second); err != nil {
@@ -56,7 +62,7 @@ func (k *keyer) awaitRefill(ctx context.Context, node *client.Client) error {
 }
 
 // awaitRefillIfOlder is awaitRefill for a file that last changed before the node began to refill. It takes the zero time for a pipe.
-func (k *keyer) awaitRefillIfOlder(ctx context.Context, node *client.Client, changed time.Time) error {
+func (k *keyer) awaitRefillIfOlder(ctx context.Context, node *client.Client, changed time.Time, matters func() bool) error {
 	if err := k.learnAgent(ctx, node); err != nil || k.refillingSince.IsZero() || changed.IsZero() {
 		return err
 	}
@@ -64,7 +70,7 @@ func (k *keyer) awaitRefillIfOlder(ctx context.Context, node *client.Client, cha
 	if err != nil || changed.Add(-ahead).After(k.refillingSince) {
 		return err
 	}
-	return k.awaitRefill(ctx, node)
+	return k.awaitRefill(ctx, node, matters)
 }
 
 // mayAwaitRefill tells of a wait that has lasted so long, and reports whether it may go on.
@@ -79,10 +85,8 @@ func (k *keyer) refuseForgotten(ctx context.Context, node *client.Client, source
 	if k.isNew || neverCounts || source.changed.IsZero() {
 		return nil
 	}
-	err := k.learnAgent(ctx, node)
-	if err == nil && k.mayForget { // an empty node has no far horizon yet
-		err = k.awaitRefillIfOlder(ctx, node, source.changed)
-	}
+	mayForget := func() bool { return k.hasTotal || k.alone && time.Since(source.changed) > likelyHeld }
+	err := k.awaitRefillIfOlder(ctx, node, source.changed, mayForget) // an empty node has no far horizon yet
 	var ahead time.Duration
 	if err == nil && k.farHorizon != nil {
 		ahead, err = node.ClockAhead(ctx)

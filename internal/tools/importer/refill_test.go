@@ -66,6 +66,21 @@ func TestAFileIsNewOnlyWhereTheNodeWouldHoldItsImport(t *testing.T) {
 	}
 }
 
+func TestWithNoTotalOnlyAnOldLogWaitsAndOnlyForAPeer(t *testing.T) {
+	for age, want := range map[time.Duration]int{time.Minute: 0, 2 * likelyHeld: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			node, waits := &statusNode{status: map[string]any{"agent": "ada", "refilling_since": time.Now(), "roster": 3, "connected": 1}}, 0
+			im := Import{OnRefusal: func(r Refusal) { t.Error(r) }, OnProgress: func(int) {}, OnEnd: func() {}, Impatient: true}
+			im.OnWait = func(string) { waits, node.status["connected"] = waits+1, 2 }
+			log := aged(t, "src/a.c:3:30: runtime error: division by zero", age, Options{Author: Mine, Project: "p"})
+			err := im.Publish(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: node})), log)
+			if err != nil || waits != want || len(node.claims) != 1 {
+				t.Errorf("a log of %v waited %d times, and published %d, with %v", age, waits, len(node.claims), err)
+			}
+		})
+	}
+}
+
 // aged opens a file that was last changed some time ago.
 func aged(t *testing.T, text string, age time.Duration, options Options) *Source {
 	t.Helper()

@@ -20,7 +20,7 @@ func (im *Import) recallUnseeded(ctx context.Context, node *client.Client, round
 		if item.Request == nil || !item.testifies || len(item.executions) == 0 && item.reportCount() <= unseededReports {
 			continue
 		}
-		if err := im.keyer.awaitRefill(ctx, node); err != nil {
+		if err := im.keyer.awaitRefill(ctx, node, always); err != nil {
 			return err
 		}
 		held, err := item.isHeldUnseeded(ctx, node)
