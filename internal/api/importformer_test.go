@@ -23,6 +23,7 @@ func (n *testNode) importAs(agent *client.Client, text string) importer.Summary 
 
 func TestALineCountsOnceHoweverItIsSaved(t *testing.T) {
 	n := newTestNode(t)
+	must(n.server.Registry.Add(must(n.lab.Authority.RaiseLevel(importer.RespeltLevel))))
 	for i, members := range [][2]string{
 		{`"at":"2026-03-04T12:00:00Z"`, `"at":"2026-03-04T12:00:00.000Z"`},
 		{`"at":"2026-03-04T12:00:00.5Z"`, `"at":"2026-03-04T13:00:00.500000+01:00"`},
@@ -35,6 +36,14 @@ func TestALineCountsOnceHoweverItIsSaved(t *testing.T) {
 		}
 		equal(t, members[1], must(n.ann.Findings(t.Context(), client.FindingQuery{Subject: fmt.Sprint(i)})).Findings[0].Count, 1)
 	}
+}
+
+func TestALineKeepsTheRunOfItsSpellingUntilTheLevelIsRaised(t *testing.T) {
+	n := newTestNode(t)
+	const line = `{"at":"2026-03-04T12:00:00+00:00","kind":"observe","subject":"bug","verdict":"v"}`
+	n.importAs(n.bob, line)
+	n.post("/v1/claims", fmt.Sprintf(`{"run":"sha256:%x",%s`, sha256.Sum256([]byte(line)), line[1:])) // as 0.6.0 does
+	equal(t, "the count", must(n.ann.Findings(t.Context(), client.FindingQuery{Subject: "bug"})).Findings[0].Count, 1)
 }
 
 // Release 0.5.0 gave a line no run, and 0.6.0 gave it the hash of its text as it was spelt.

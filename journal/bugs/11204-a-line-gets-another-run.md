@@ -1,4 +1,4 @@
-# 11204, 11205 and 11601. The same line gets another run
+# 11204, 11205, 11601 and 13156. The same line gets another run
 
 A model testing real processes found it. A dated line that 0.5.0 had imported reopened its resolved bug (11204), or undid a void (11205), when it was imported again. One line counted three times, with its time spelt `Z`, `+00:00` and `.000Z` (11601).
 
@@ -9,5 +9,7 @@ A model testing real processes found it. A dated line that 0.5.0 had imported re
 **Cost.** One more read for each finding of such lines, in each round of 4,000. On three crowded cores, 30,000 dated lines in as many findings took 6.8 and 7.8 s, against 4.5 and 5.4 s with 0.6.0. In one finding they took about the same. On a refilling node such a file waits, if it is older than the node's start. A line that 0.6.0 imported in one spelling still counts again in another.
 
 **Test.** `TestALineCountsOnceHoweverItIsSaved` and `TestALineThatAnEarlierReleaseImportedAddsNothing`.
+
+**13156.** A model that tested this fix found that one line counted twice if this release imported it, and then 0.6.0, which looks for no other name. Below feature level 6 a line now keeps the run of its spelling, unless its finding has the other. So 11601 ends only at that level. A program of 0.6.0 that imports after it can still count such a line again, and a dry run, which asks no node, prints the new run. `TestALineKeepsTheRunOfItsSpellingUntilTheLevelIsRaised` shows it.
 
 Topic: Importing

@@ -19,6 +19,9 @@ import (
 // A line with no run is given one from its content. Release 0.5.0 gave it none, and 0.6.0 hashed its times as they were spelt.
 // Under today's run such a line would be a new sighting, so the import first looks for the claim that it may have become then.
 
+// RespeltLevel is the feature level from which a line's run is the same however it is spelt. Below it, 0.6.0 may yet import the same bytes.
+const RespeltLevel = 6
+
 // runsOfLine names a line by its content, however that was saved. spelt is the name that 0.6.0 gave it, unless that is the same.
 func runsOfLine(request RawRequest) (run, spelt string, err error) {
 	content := jsontext.Value(slices.Clone(request))
@@ -120,7 +123,7 @@ func (k *keyer) recallRuns(ctx context.Context, node *client.Client, lines []*pa
 	}
 	for i, finding := range findings {
 		for _, l := range byFinding[finding] {
-			held[i].recall(l)
+			held[i].recall(l, k.level)
 		}
 	}
 	return nil
@@ -185,17 +188,19 @@ func (f *formerLines) read(ctx context.Context, node *client.Client, agent strin
 	return nil
 }
 
+func (f *formerLines) has(run string) bool { return f.runs[claim.DigestOf(run).String()] }
+
 // recall gives a line the run that it has in the finding, or skips it if the agent has it there with none.
-func (f *formerLines) recall(l *parsed) {
-	item := l.item
-	if item.speltRun != "" && f.runs[claim.DigestOf(item.speltRun).String()] {
-		if item.named {
-			item.added.report = item.speltRun
-		} else {
-			item.added.run = item.speltRun
-		}
+func (f *formerLines) recall(l *parsed, level int) {
+	item, name := l.item, &l.item.added.run
+	if item.named {
+		name = &item.added.report
 	}
-	if len(f.bare) == 0 || !l.mayBeHeldBare() || f.runs[claim.DigestOf(item.added.run).String()] {
+	keepsSpelling := level < RespeltLevel && !f.has(*name)
+	if item.speltRun != "" && (keepsSpelling || f.has(item.speltRun)) {
+		*name = item.speltRun
+	}
+	if len(f.bare) == 0 || !l.mayBeHeldBare() || f.has(item.added.run) {
 		return
 	}
 	for _, like := range []claim.Digest{likenessOfLine(item), {}} {
