@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"net/http"
 	"os"
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/client"
@@ -29,17 +31,38 @@ func (im *Import) publishRound(ctx context.Context, node *client.Client, request
 		calls.SetLimit(1)
 	}
 	results := make([]client.Result, len(requests))
-	for start := 0; start < len(requests); start += client.MaxBatch {
+	for start, end := range batchesOf(requests) {
 		calls.Go(func() error {
 			if inOrder && failed.Err() != nil { // side by side, each goes on, since its answer is needed
 				return context.Cause(failed)
 			}
-			answers, err := im.publishBatch(ctx, node, requests[start:min(start+client.MaxBatch, len(requests))])
+			answers, err := im.publishBatch(ctx, node, requests[start:end])
 			copy(results[start:], answers)
 			return err
 		})
 	}
 	return results, calls.Wait()
+}
+
+// batchesOf yields the bounds of each batch. One ends at any resolve that no line may overtake.
+func batchesOf(requests []RawRequest) iter.Seq2[int, int] {
+	return func(yield func(int, int) bool) {
+		for start, end := 0, 0; start < len(requests); start = end {
+			end = min(start+client.MaxBatch, len(requests))
+			if i := slices.IndexFunc(requests[start:end], isPlacedResolve); i >= 0 {
+				end = start + i + 1
+			}
+			if !yield(start, end) {
+				return
+			}
+		}
+	}
+}
+
+// isPlacedResolve is true of a file's undated resolve, which no import can publish once a later line is held. See keyer.recall.
+func isPlacedResolve(request RawRequest) bool {
+	var l line
+	return bytes.Contains(request, []byte(`"resolve"`)) && json.Unmarshal(request, &l) == nil && l.Kind == client.Resolve && !isAbsentText(l.Line)
 }
 
 // publishBatch waits out every 429 and a refill, however long the client's own retries last.
@@ -51,7 +74,7 @@ func (im *Import) publishBatch(ctx context.Context, node *client.Client, request
 		problem, wait := throttled(err), cmp.Or(client.RetryAfter(err), time.Second)
 		_, ofItems := errors.AsType[putOff](err)
 		switch inTime := time.Until(deadline) >= wait; {
-		case problem != nil && (inTime || !im.Impatient || problem.Type == client.ProblemOverShare):
+		case problem != nil && !ofItems && (inTime || !im.Impatient || problem.Type == client.ProblemOverShare):
 			im.OnWait(problem.Detail)
 		case !ofItems || !inTime:
 			return b.results, err
@@ -76,11 +99,18 @@ type batch struct {
 	results  []client.Result
 }
 
-// putOff says that some items are signed, but on no permanent node yet. Only those are sent again. Any other
-// that was refused for now would be signed after the items that follow it, and so escape their retractions.
+// putOff says that some items are signed, but on no permanent node yet, or that a resolve which ends its batch was refused for now.
+// Only those are sent again. Any other that was refused for now would be signed after the items that follow it, and so escape their retractions.
 type putOff struct{ error }
 
 func (p putOff) Unwrap() error { return p.error }
+
+func isPutOff(request RawRequest, refusal *client.Problem) bool {
+	if refusal == nil {
+		return false
+	}
+	return refusal.Type == client.ProblemUnkept || refusal.Temporary() && isPlacedResolve(request)
+}
 
 // sendWithRetries returns a 429 at once, which the client would wait out in silence.
 func (b batch) sendWithRetries(ctx context.Context, node *client.Client) error {
@@ -109,7 +139,7 @@ func (b batch) send(ctx context.Context, node *client.Client) error {
 	}
 	answers, err := node.PublishBatchJSON(ctx, requests)
 	for i, answer := range answers {
-		if answer.Error != nil && answer.Error.Type == client.ProblemUnkept {
+		if isPutOff(requests[i], answer.Error) {
 			err = cmp.Or[error](err, putOff{answer.Error})
 		} else {
 			b.results[places[i]] = answer

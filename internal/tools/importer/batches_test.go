@@ -71,6 +71,19 @@ func TestAnItemThatIsRefusedForNowIsNoBadInput(t *testing.T) {
 	}
 }
 
+func TestNoLineOvertakesAResolveThatIsRefusedForNow(t *testing.T) {
+	requests := []RawRequest{[]byte(request), []byte(`{"kind":"resolve","subject":"hiccup","finding":"f","line":"2"}`), []byte(request)}
+	for lasts, want := range map[time.Duration]string{4 * time.Second: "stored,stored,stored", time.Hour: "stored,,"} {
+		synctest.Test(t, func(t *testing.T) {
+			node, im := &hiccupingNode{problem: client.ProblemUndecided, until: time.Now().Add(lasts)}, Import{OnWait: func(string) {}}
+			results, err := im.publishRound(t.Context(), client.New("http://node.invalid", "ada", client.HTTPClient(&http.Client{Transport: node})), requests)
+			if got := fmt.Sprintf("%s,%s,%s", results[0].Status, results[1].Status, results[2].Status); got != want || client.Temporary(err) != (lasts == time.Hour) {
+				t.Errorf("refused for %v: %s, with %v", lasts, got, err)
+			}
+		})
+	}
+}
+
 func TestAnImpatientImportDoesNotWaitOutARefill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, began := &refillingNode{until: time.Now().Add(10 * time.Minute)}, time.Now()
