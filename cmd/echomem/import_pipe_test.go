@@ -67,10 +67,31 @@ func TestAPipedCrashThatTheNodeDoesNotTakeIsSaved(t *testing.T) {
 	if cmd.ProcessState.ExitCode() != exitTemporary || len(saved) != 1 || !strings.Contains(said.String(), saved[0]) {
 		t.Fatalf("it saved %v, and ended with %v: %s", saved, err, said)
 	}
+	text, err := os.ReadFile(saved[0])
+	if must(t, err); !bytes.Contains(text, []byte(`"default_at"`)) {
+		t.Errorf("the saved crash has no date: %s", text)
+	}
 	again := exec.Command("echomem", "import", saved[0], "--mine")
 	again.Env = mcpProcess(node, 0).Env
 	must(t, again.Run())
 	if im, err := importAsMine(t.Context(), node.Node.Client(1), strings.NewReader(crashLog), "png"); err != nil || im.Summary.Dismissed != 1 || countOf(t, node, "png") != 1 {
 		t.Errorf("the saved crash is not that of its log: %+v, %v", im.Summary, err)
+	}
+}
+
+func TestAnInterruptedImportSavesWhatAFrozenNodeHasNotTaken(t *testing.T) {
+	t.Parallel()
+	node, temporary := startMCPLab(t, 1)[0], t.TempDir()
+	frozen := inFront(t, node, func(_ http.ResponseWriter, r *http.Request) bool {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+		return true
+	}, nil)
+	cmd, pipe, said := startPipedImport(t, frozen, "png", temporary)
+	must(t, pipe.Close())
+	must(t, cmd.Process.Signal(os.Interrupt))
+	err := cmd.Wait()
+	if saved, _ := filepath.Glob(filepath.Join(temporary, "*")); len(saved) != 1 || !strings.Contains(said.String(), "canceled") {
+		t.Errorf("it saved %v, and ended with %v: %s", saved, err, said)
 	}
 }

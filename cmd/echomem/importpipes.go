@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,16 @@ import (
 
 // lastWords is how long a pipe is read after a signal, which has most likely reached its writer too.
 const lastWords = 2 * time.Second
+
+// lastCalls is how long the node is tried after a signal. What is left is then saved, before a supervisor's usual 10 s are over.
+const lastCalls = 5 * time.Second
+
+// withLastCalls returns a context that ends lastCalls after ctx.
+func withLastCalls(ctx context.Context) context.Context {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastCalls, cancel) })
+	return later
+}
 
 // pipes are those among an import's files.
 type pipes struct {
