@@ -1,4 +1,4 @@
-# 12106, 12108, 12115 and 12116. An import takes the wrong settings
+# 12106, 12108, 12115, 12116 and 13155. An import takes the wrong settings
 
 A model testing real processes found it.
 
@@ -16,5 +16,7 @@ A model testing real processes found it.
 **Cost.** An import from a subfolder of a project that is no Git checkout needs `--root`.
 
 **Test.** The scripts `import-author` and `import-project`, and `TestAReportTakesItsProjectFromTheProjectsFile`.
+
+**13155.** A model that tested this fix found that a SARIF report, which needs no project, was then filed apart in silence. Outside a checkout, a report or a log is now refused, with the name of the file above, until `--root` says whether to use it. `--project` is not enough, since the file's other keys shape subjects too. The script `import-project` shows it.
 
 Topic: Importing

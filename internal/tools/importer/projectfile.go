@@ -31,23 +31,23 @@ type projectFile struct {
 }
 
 // FindProjectRoot returns the nearest folder, from dir upwards, that has a project's file, or "". It does not leave a Git checkout.
-// Outside any it looks only in dir, since a file above may be anybody's.
-func FindProjectRoot(dir string) (root string) {
+// Outside any, a file above dir may be anybody's, and so is in doubt.
+func FindProjectRoot(dir string) (root string, inDoubt bool) {
 	has := func(dir, name string) bool {
 		_, err := os.Lstat(filepath.Join(dir, name))
 		return err == nil
 	}
 	if has(dir, ProjectFileName) {
-		return dir
+		return dir, false
 	}
 	for !has(dir, ".git") {
 		if filepath.Dir(dir) == dir {
-			return ""
+			return root, root != ""
 		} else if dir = filepath.Dir(dir); root == "" && has(dir, ProjectFileName) {
 			root = dir
 		}
 	}
-	return root
+	return root, false
 }
 
 // ReadProjectFile returns the options in a root's file, for Options.Shared, or nil if it has none.
@@ -117,6 +117,15 @@ func ParseRebase(text string) (sarif.Rebase, error) {
 		return sarif.Rebase{}, errors.New("write it as FROM=TO")
 	}
 	return sarif.Rebase{From: from, To: to}, nil
+}
+
+// checkShared refuses a report or a log whose subjects depend on a file that is in doubt.
+func (o Options) checkShared() error {
+	if o.Shared == nil || o.Shared.DoubtedRoot == "" {
+		return nil
+	}
+	return fmt.Errorf("%s is above the working folder and in no Git checkout, so it may be another project's; give --root %s to use it, or --root . to do without",
+		filepath.Join(o.Shared.DoubtedRoot, ProjectFileName), o.Shared.DoubtedRoot)
 }
 
 // withShared fills in, from the project's file, each option that the user has not given.
