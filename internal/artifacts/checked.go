@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"tallowreach.example/echomem/internal/pause"
 )
 
 // A medium is a folder or a server as it is: it may write in place, claim what it has not done, or never return.
@@ -60,9 +58,8 @@ func (s *store) readBack(ctx context.Context, hash Hash, size int) error {
 		err := s.verify(ctx, hash, size)
 		if !errors.Is(err, ErrMissing) || time.Since(began) >= s.missMemory {
 			return err
-		} else if err := pause.For(ctx, time.Second); err != nil {
-			return err
 		}
+		time.Sleep(time.Second) // the next read fails if ctx has ended
 	}
 }
 

@@ -10,6 +10,6 @@ A model testing real processes found it. A file with a sighting and its resolve 
 
 **Test.** The script `import-author`, and `TestAResolveThatWasRefusedIsGivenNoTimeOfAFix`.
 
-**A resolve that is refused for now.** A model that read this fix saw that such a resolve, as on a node that is catching up, was overtaken by its file's later lines, and so was refused for good. An undated resolve now ends its batch and is retried, and the import stops there if the node still refuses. That costs one call to the node for each such line. `TestNoLineOvertakesAResolveThatIsRefusedForNow` shows it.
+**A resolve that is refused for now.** A model that read this fix saw that such a resolve, as on a node that is catching up, was overtaken by its file's later lines, and so was refused for good. An undated resolve now ends its batch and is retried, and the import stops there if the node still refuses. That costs one call to the node for each such line: 1,000 of them took 1.5 s against 0.7 s, once, with three nodes on one busy machine. `TestNoLineOvertakesAResolveThatIsRefusedForNow` shows it.
 
 Topic: Importing
