@@ -3,7 +3,6 @@
 package test
 
 import (
-	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
@@ -30,7 +29,7 @@ func TestAPolicyRescuesALabWhoseDisksAreAllFull(t *testing.T) {
 		lastWeek := history.Now().Add(-7 * 24 * time.Hour)
 		for node := range l.Nodes {
 			for a := agentOf(t, l, node, 0); ; {
-				request, c := observation(fmt.Sprint("large ", len(acknowledged))), httpapi.Claim{}
+				request, c := observation("large"), httpapi.Claim{}
 				request.Body, request.At = largeBody(), lastWeek.Add(time.Duration(len(acknowledged))*time.Minute).String()
 				if reply := a.try(http.MethodPost, "/v1/claims", request, &c); reply.Code/100 != 2 {
 					wantProblem(t, reply, http.StatusInsufficientStorage)

@@ -38,6 +38,18 @@ func TestNoDropMakesAJoinedCopierAWitness(t *testing.T) {
 	w.keepsOwnEvidence(t, sweep, copier, 1)
 }
 
+// With no far horizon, only a flood's sightings go.
+func TestNoThinningOfAFloodMakesAJoinedCopierAWitness(t *testing.T) {
+	w := newWorld(t, 1, 4).withLinks()
+	for i := range 200 {
+		w.giving(0, fmt.Sprint(i))
+	}
+	w.link(1, "s", "other")
+	sweep := sweepTo(w.now(), 3)
+	copier := w.make(w.enrolments[2], claim.Claim{Kind: claim.Observe, Subject: "other", Verdict: "v", Evidence: []claim.Evidence{{URI: "file:///100"}}})
+	w.keepsOwnEvidence(t, sweep, copier, 1)
+}
+
 func TestNoDropMakesACopierOfAWitnessWhoHasRetracted(t *testing.T) {
 	w := newWorld(t, 1, 4)
 	w.giving(1, "input")

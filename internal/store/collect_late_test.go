@@ -2,11 +2,13 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
 	"tallowreach.example/echomem/internal/disk/disktest"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // One store makes cuts, and its twin keeps everything. Resolves list any of the sightings, dropped or not, and some are retracted.
@@ -81,16 +83,55 @@ func TestACutDoesNotLoadAllOfALargeFinding(t *testing.T) {
 		} else {
 			w.make(w.enrolments[2], claim.Claim{Kind: claim.Resolve}, old)
 		}
+		w.make(w.enrolments[3], claim.Claim{Kind: claim.Derive, Subject: "x", Verdict: "crashes"}, old) // which is borrowed
 		sweep := sweepTo(w.now(), 2)
 		for i := range runs {
 			w.saw(0, "x", fmt.Sprint("job ", i))
 		}
 		ingest(t, s, w.claims...)
-		before, marked := liveHeap(), 0
-		sweep.Collector, sweep.Meanwhile = new(any), func() { marked = liveHeap() }
-		must(t, DropOnly(t.Context(), s, sweep))
-		if marked > before+100*runs {
-			t.Errorf("the marking of a %s finding holds %d bytes for each run", how, (marked-before)/runs)
+		sweep.Queries = query.New(s)
+		sweep.Meanwhile = func() {
+			if bytes := sweep.Queries.UnfoldedBytes(); bytes > runs {
+				t.Errorf("the marking of a %s finding holds %d bytes for each run", how, bytes/runs)
+			}
+		}
+		w.equal("what goes", collect(t, s, sweep).Dropped, uint64(1))
+	}
+}
+
+// Only a borrowed derivation cites the lone sighting, and the voided one counts for nothing.
+func TestAFindingThatStaysLosesWhatCannotStand(t *testing.T) {
+	w := newWorld(t, 1, 4)
+	s, lone := w.open(disktest.New()), w.observe(0, "lone")
+	summary, voided := w.derive(1, "summary", lone), w.observe(2, "summary")
+	sweep := sweepTo(w.now(), 2)
+	w.observe(1, "summary")
+	w.voidOnly(voided)
+	s.SignersChanged()
+	ingest(t, s, w.claims...)
+	collect(t, s, sweep)
+	w.holds(s, "the old claims", false, lone, summary, voided)
+}
+
+// The resolve is of the flooded finding or of one that is joined with it, and lacks one sighting.
+func TestAFloodOfPlainSightingsIsThinnedButStaysOpen(t *testing.T) {
+	for _, resolved := range []string{"x", "y"} {
+		for _, late := range []bool{false, true} {
+			w := newWorld(t, 1, 4).withLinks()
+			s, listed := w.open(disktest.New()), []*made{w.observe(0, resolved)}
+			for range 129 {
+				listed = append(listed, w.observe(0, "x"))
+			}
+			w.link(1, "x", "y")
+			sweep, unseen := sweepTo(w.now(), 2), listed[50]
+			ingest(t, s, w.claims...)
+			sweep.Meanwhile = func() { ingest(t, s, w.resolveListing(3, slices.Delete(listed, 50, 51)...)) }
+			if !late {
+				sweep.Meanwhile()
+				sweep.Meanwhile = nil
+			}
+			w.equal("most of it goes", collect(t, s, sweep).Dropped > 120, true)
+			w.holds(s, "the one that is open", true, unseen)
 		}
 	}
 }

@@ -20,6 +20,7 @@ func oneGroupsCost(t *testing.T, sightings int, name func(c *claim.Claim, i int)
 	}
 	w.infer(0, w.claims[:sightings/4]...)
 	ingest(t, s, w.claims...)
+	idle(s) // or its own work would be counted
 	return allocated(func() {
 		f, _, err := s.Finding(exploitableX)
 		w.equal("the count", []any{f.Count, err}, []any{1, nil})
@@ -56,6 +57,7 @@ func listingCost(t *testing.T, sightings, resolves int, report claim.Digest) uin
 		w.resolveListing(2, seen...)
 	}
 	ingest(t, s, w.claims...)
+	idle(s)
 	list := func() {
 		query := ClaimQuery{Finding: new(first.Finding()), Limit: len(w.claims)}
 		for listed := 0; listed < len(w.claims); {

@@ -64,6 +64,7 @@ func TestConclusionsWithManyAlikeRootsDoNotCostTheirSquare(t *testing.T) {
 		w.rerunAndConclude(claims, 100, 1<<30)
 		s := openPlain(t, w.options(disktest.New()))
 		ingest(t, s, w.claims...)
+		idle(s) // or its own work would be counted
 		return allocated(func() {
 			f, _, err := s.Finding(exploitableX)
 			w.equal("the count", []any{f.Count, err}, []any{2, nil})

@@ -13,10 +13,10 @@ A model testing real processes showed each of these. 9510 and 9700b had been kno
 **Cause.** A resolve lists the sightings that its node holds. A cut kept only each origin's first and last plain sightings, and those that the resolves so far left open.
 That guesses which ones a later resolve, retraction or restore will need, and the guess took an evaluation of the whole finding. A group's count took one too.
 
-**Fixed.** From feature level 6, a finding of which any claim stays keeps all its steps until the far horizon, and loses only relays. [The decision](../design/a-finding-keeps-its-steps.md) has the cost.
+**Fixed.** From feature level 6, a finding of which any claim stays keeps all its standing sightings until the far horizon, unless over 128 plain ones are old. [The decision](../design/a-finding-keeps-its-steps.md) has the cost.
 At every level, a cut counts a group by its fold, as reads do.
 
-**Left.** Past the far horizon sightings still go, so 9510 and 9700b remain there. A cut below level 6 keeps what it did.
+**Left.** Past the far horizon, and in such a flood, sightings still go, so these bugs remain there. A cut still loads all of a finding that has a flood and a resolve, or that loses a claim with evidence. A cut below level 6 keeps what it did.
 
 `TestAFindingThatStaysIsAsOpenAsIfNothingHadExpired` and `TestACutDoesNotLoadAllOfALargeFinding` show them.
 

@@ -14,7 +14,27 @@ type Step struct {
 	HasRun, Keyed, Root bool
 }
 
-// All that follows is for the former rules alone.
+// mostPlain returns how many old plain sightings a finding can have, and keep them all. Any of them may be the one that a later resolve
+// leaves open. But more are one agent's flood, which would fill a disk or push confirmed findings out of a total.
+func (r Rules) mostPlain() int {
+	if r.Former {
+		return 0
+	}
+	return 128
+}
+
+// isPlain reports whether a step is an observation with nothing that tells it from its origin's others, but its date and its evidence.
+func (s *Step) isPlain() bool { return s.Root && !s.HasRun && !s.Keyed && s.BuiltAt == 0 }
+
+// isFlood reports whether over so many of a finding's steps are plain, and neither voided nor revoked.
+func isFlood(steps []Step, signerTable *counting.SignerTable, most int) bool {
+	for i := range steps {
+		if steps[i].isPlain() && signerTable.StatusAlone(&steps[i].Claim) == counting.Stands {
+			most--
+		}
+	}
+	return most < 0
+}
 
 // Deciders calls keep for those of a finding's steps that give the same count, nodes, methods and times as they all do, whatever claims
 // and records come later. All nodes choose alike. It overwrites the steps.
@@ -22,8 +42,8 @@ type Step struct {
 // No claim with a run is ever forgotten, since any may become the run's first report when others are withdrawn, and only that tells
 // a copy from a fresh witness. Nor is one with a key, whose withdrawal would keep out a repeat, one with a BuiltAt, which may have
 // the newest code that a retraction leaves, a conclusion, which stands or falls with other findings, or a resolve.
-// Of the plain observations, it takes the ends of each stretch that one enrolment has signed, with one method, between two of its origin's retractions.
-func Deciders(steps []Step, signerTable *counting.SignerTable, order counting.Order, keep func(*Step)) {
+// It takes all the plain observations that are neither voided nor revoked, unless they are a flood. It then takes the ends of each stretch that one enrolment has signed, with one method, between two of its origin's retractions.
+func Deciders(steps []Step, signerTable *counting.SignerTable, order counting.Order, flood bool, keep func(*Step)) {
 	var retractions []counting.Claim
 	var named []uint64 // the parents of those that go by their own time, which may be the earlier
 	plain := steps[:0]
@@ -35,10 +55,13 @@ func Deciders(steps []Step, signerTable *counting.SignerTable, order counting.Or
 				named = append(named, s.Parent)
 			}
 		case s.Role == counting.Borrowed && !s.Keyed:
-		case s.HasRun || s.Keyed || s.BuiltAt != 0 || !s.Root:
+		case !s.isPlain():
 			keep(&s)
-		case signerTable.StatusAlone(&s.Claim) == counting.Stands:
+		case signerTable.StatusAlone(&s.Claim) != counting.Stands:
+		case flood:
 			plain = append(plain, s)
+		default:
+			keep(&s)
 		}
 	}
 	slices.Sort(named)
@@ -122,22 +145,32 @@ func (m *Marking) keepReopeners(claims Claims, finding uint64, steps []Step) err
 	return err
 }
 
-// keepDeciders keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
-func (m *Marking) keepDeciders(claims Claims, finding uint64, steps []Step) (err error) {
+// decide keeps the deciders among a finding's old steps. All that the others can do to an old claim is to retract it, and then it does no harm.
+func (m *Marking) decide(claims Claims, finding uint64, steps []Step) (err error) {
 	steps = slices.DeleteFunc(steps, func(s Step) bool { return m.far.Claims.Contains(s.Seq) })
 	seqs := m.deciding[:0] // Deciders overwrites the steps
 	for i := range steps {
 		seqs = append(seqs, steps[i].Seq)
 	}
 	m.deciding = seqs
+	flood := isFlood(steps, claims.SignerTable(), m.rules.mostPlain())
+	news := flood && m.flooded.Add(finding)
 	if slices.ContainsFunc(steps, func(s Step) bool { return (s.Role != counting.Borrowed || s.Keyed) && m.Doomed.Contains(s.Seq) }) {
-		err = m.keepReopeners(claims, finding, steps)
-		Deciders(steps, claims.SignerTable(), claims.Order(&err), m.keepStep)
+		if flood {
+			err = m.keepReopeners(claims, finding, steps)
+		}
+		Deciders(steps, claims.SignerTable(), claims.Order(&err), flood, m.keepStep)
 	}
-	if slices.ContainsFunc(seqs, m.Doomed.Contains) {
+	gives, givesErr := mayGive(claims, slices.DeleteFunc(seqs, func(seq uint64) bool { return !m.Doomed.Contains(seq) }))
+	if gives {
+		news = news || !m.givers.exposed.Contains(finding)
 		m.expose(finding)
 	}
-	return err
+	m.givers.markAffected(finding)
+	if news && m.groups.started && !m.rules.Former { // its group may have been judged without knowing that
+		err = cmp.Or(err, m.groups.markAffected(claims, finding))
+	}
+	return cmp.Or(err, givesErr)
 }
 
 // keepJoinedReopeners is keepReopeners for members, since the resolve of one may leave open a sighting of another.

@@ -7,8 +7,17 @@ import (
 
 // givers keeps the claims whose evidence a kept one only repeats, so that no drop makes a copier look independent.
 type givers struct {
-	// The exposed findings stay, and had a doomed step when they were decided. The due ones are the work that is left.
+	// The exposed findings stay, and had a doomed step that may have evidence when they were decided. The due ones are the work that is left.
 	exposed, due seqset.Set
+}
+
+// mayGive is false if none of some doomed steps has evidence, which spares a finding from being loaded and weighed.
+func mayGive(claims Claims, doomed []uint64) (bool, error) {
+	const mostRead = 1024
+	if len(doomed) > mostRead {
+		return true, nil
+	}
+	return claims.AnyEvidence(doomed)
 }
 
 // expose takes a finding that stays in part.

@@ -38,13 +38,8 @@ func (d *disk) plainlyDoomed(old, spared *seqset.Set, rules Rules) *seqset.Set {
 			}
 			applied[b.finding] = true
 			steps, _ := d.Steps(d.numbers[b.finding], old)
-			if rules.Former {
-				Deciders(steps, signerTable, d.Order(nil), func(s *Step) { doomed.Remove(s.Seq) })
-				continue
-			}
-			for _, s := range steps {
-				doomed.Remove(s.Seq)
-			}
+			flood := isFlood(steps, signerTable, rules.mostPlain())
+			Deciders(steps, signerTable, d.Order(nil), flood, func(s *Step) { doomed.Remove(s.Seq) })
 		}
 	}
 	return doomed
