@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/counting"
@@ -226,4 +227,32 @@ func TestALargeFindingIsCountedWithItsConclusions(t *testing.T) {
 	f, _, err := s.Finding(exploitableX)
 	w.equal("the count", []any{f.Count, err}, []any{1, nil})
 	w.equal("what the cut keeps", collect(t, s, sweepTo(w.now(), 2)).Kept, uint64(0))
+}
+
+// Two agents of one node have stated each of those links, so none holds.
+func TestAGroupIsNotJudgedAgainForEachLinkThatDoesNotHold(t *testing.T) {
+	cost := func(links int) uint64 {
+		w := newWorld(t, 1, 8).withLinks()
+		w.enrolments[2].Node = w.enrolments[0].Node
+		for i := range links {
+			w.link(0, "hub", fmt.Sprint("other ", i))
+			w.link(2, "hub", fmt.Sprint("other ", i))
+		}
+		for _, link := range w.star("hub", 100) {
+			w.observe(0, link.SameAs)
+		}
+		w.elapsed += 10_000
+		sweep := sweepTo(w.now(), 3)
+		w.observe(0, "young")
+		s := openPlain(t, w.options(disktest.New()))
+		ingest(t, s, w.claims...)
+		idle(s) // or its own work would be counted
+		return allocated(func() {
+			_, err := Holders(s, sweep.Policy, sweep.Horizon+uint64(time.Hour.Microseconds()))
+			must(t, err)
+		})
+	}
+	if one, many := cost(1), cost(100); many > 5*one {
+		t.Errorf("a marking took %d KiB with a hundred such links, and %d with one", many>>10, one>>10)
+	}
 }
