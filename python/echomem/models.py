@@ -195,6 +195,8 @@ class Group:
     claims: int = 0
     open_nodes: int = 0
     open_methods: int = 0
+    copies: int = 0
+    first_at: datetime | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -343,6 +345,7 @@ class JoinedWitnesses:
     shared_evidence: tuple[SharedEvidence, ...]
     own_evidence: int | None = None
     """None if the group is too large for all its evidence to be compared."""
+    changed: tuple[ChangedVerdict, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
