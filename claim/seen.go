@@ -68,23 +68,7 @@ func SeenOf(sightings []Sighting) Seen {
 		}
 		sightings = sightings[1:]
 	}
-	return seenOf(append(spans, joined(sightings)...))
-}
-
-// WithAllBefore returns a list that SeenOf made, with every origin's dates before some time, which is not 0.
-func (s Seen) WithAllBefore(end uint64) Seen {
-	spans := []Span{{AnyOrigin, 0, end - 1}}
-	for span := range s.Spans {
-		if span.Origin == AnyOrigin && span.From == 0 {
-			spans[0].To = max(spans[0].To, span.To)
-		} else if span.To >= end {
-			spans = append(spans, span)
-		}
-	}
-	return seenOf(spans)
-}
-
-func seenOf(spans []Span) Seen {
+	spans = append(spans, joined(sightings)...)
 	slices.SortFunc(spans, Span.compare)
 	list := make([]byte, 0, spanSize*len(spans))
 	for _, s := range spans {
@@ -104,7 +88,7 @@ func joined(sightings []Sighting) (spans []Span) {
 		}
 		places[s.Origin], spans = len(spans), append(spans, Span{s.Origin, s.At, s.At})
 	}
-	if len(spans) >= MaxSeenDates { // which leaves room for WithAllBefore
+	if len(spans) > MaxSeenDates {
 		return []Span{{AnyOrigin, sightings[len(sightings)-1].At, sightings[0].At}}
 	}
 	return spans

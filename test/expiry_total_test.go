@@ -66,3 +66,25 @@ func TestARetractedImportStaysOutAfterExpiry(t *testing.T) {
 		})
 	}
 }
+
+// A looser policy takes the horizons back, as clocks that are put back do.
+func TestASightingReopensABugOnceTheFarHorizonHasGoneBack(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 1})
+	ada, bo := agentOf(t, l, 0, 0), agentOf(t, l, 0, 1)
+	regression := observation("crash")
+	regression.At = time.Now().Add(-time.Minute).Format(time.RFC3339Nano)
+	retain(l, time.Second, "--claims", "1", "--at-least", "2s", "--total", "2")
+	eventually(t, "a far horizon", func() bool {
+		subject := time.Now().String()
+		ada.observeMany(subject, 2)
+		bo.observeMany(subject, 2)
+		far, _ := time.Parse(time.RFC3339Nano, get[httpapi.Status](bo, "/v1/status").FarHorizon)
+		return time.Since(far) < time.Minute
+	})
+	seen := ada.publish(observation("crash"))
+	ada.publish(httpapi.Request{Kind: httpapi.Resolve, Parents: []string{seen.ID}})
+	retain(l, time.Second, "--claims", "1", "--at-least", "1h")
+	eventually(t, "the horizon to go back", func() bool { return bo.try("POST", "/v1/claims", regression, nil).Code/100 == 2 })
+	same(t, "the open count", *get[httpapi.Finding](bo, "/v1/findings/"+seen.Finding).OpenCount, 1)
+}

@@ -10,9 +10,6 @@ const Version8Level = 5
 // ParentLevel is the feature level from which every node closes a pending resolve's parent by its id. See claim.ClosesParent.
 const ParentLevel = 6
 
-// FarSpanLevel is the feature level from which a resolve closes all that is dated before the far horizon.
-const FarSpanLevel = 6
-
 // CheckLevel refuses a claim that some node of the lab may not be able to read yet.
 func (p *Publisher) CheckLevel(c *claim.Claim) error {
 	level := p.Registry.View().Level()

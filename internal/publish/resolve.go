@@ -127,25 +127,12 @@ func (s *sealer) fillResolve(c *claim.Claim, finding claim.FindingID, dated bool
 		return invalid("at", "is needed, since this finding has a sighting with a built_at. Give the time of the fix's commit, "+
 			"so that a crash in the fix reopens the finding, and one in older code does not")
 	}
-	seen := claim.SeenOf(held.Dates)
-	// What a total has dropped cannot be listed, and would pass for a regression if an absent node or a restore brought it back.
-	if far := s.farHorizon(); far != 0 {
-		end := min(far-1, until) + 1
-		seen, held.NamedFrom = seen.WithAllBefore(end), max(held.NamedFrom, end)
-	}
-	if seen == "" { // which would make it a resolve that goes by its date
+	if len(held.Dates) == 0 { // a list that is empty would make it a resolve that goes by its date
 		*c = listingParent(*c, dated, 0)
-	} else {
-		c.Seen, c.Named = seen, claim.NamedOf(held.NamedFrom, held.Named)
+		return nil
 	}
+	c.Seen, c.Named = claim.SeenOf(held.Dates), claim.NamedOf(held.NamedFrom, held.Named)
 	return nil
-}
-
-func (s *sealer) farHorizon() uint64 {
-	if s.FarHorizon == nil || s.Registry.View().Level() < FarSpanLevel {
-		return 0
-	}
-	return s.FarHorizon()
 }
 
 // listingParent returns a resolve that lists only the clock in its parent's id, unless that is from after the fix.

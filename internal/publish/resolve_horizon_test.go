@@ -2,7 +2,6 @@ package publish
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -46,30 +45,4 @@ func TestAResolveFromBeforeTheHorizonCannotBePending(t *testing.T) {
 			n.t.Errorf("it gave %v, %v", o.ID, o.Err)
 		}
 	})
-}
-
-// Under a total, a sighting that has gone may come back with an absent node or a restore.
-func TestAResolveClosesWhatIsDatedBeforeTheFarHorizon(t *testing.T) {
-	far := -time.Hour
-	for _, c := range []struct {
-		level     int
-		fix, seen time.Duration
-		open      int
-	}{
-		{FarSpanLevel, 0, far - time.Microsecond, 0},
-		{FarSpanLevel, 0, far, 1},
-		{FarSpanLevel, 2 * far, 2 * far, 0},
-		{FarSpanLevel, 2 * far, 2*far + time.Microsecond, 1},
-		{Version8Level, 0, 2 * far, 1},
-	} {
-		withDatingNode(t, func(n *datingNode) {
-			now := time.Now()
-			n.raiseLevel(c.level)
-			n.FarHorizon = horizonAt(now.Add(far))
-			n.say(n.bob, dated(now.Add(c.fix), resolveOf(n.say(n.bob, dated(now.Add(3*far), sighting)))))
-			n.want("after the resolve", 1, 0)
-			n.say(n.ann, dated(now.Add(c.seen), sighting))
-			n.want(fmt.Sprintf("with %+v", c), 2, c.open)
-		})
-	}
 }

@@ -16,7 +16,7 @@ That guesses which ones a later resolve, retraction or restore will need, and th
 **Fixed.** From feature level 6, a finding of which any claim stays keeps all its steps until the far horizon, and loses only relays. [The decision](../design/a-finding-keeps-its-steps.md) has the cost.
 At every level, a cut counts a group by its fold, as reads do.
 
-**Left.** Past the far horizon sightings still go, so 9510 and 9700b remain there. A cut below level 6 keeps what it did.
+**Left.** Past the far horizon sightings still go, so 9510, 9700b, 11314 and 11315 remain there. [A fix for the last two](13200-a-span-under-a-total-hid-regressions.md) was taken out. A cut below level 6 keeps what it did.
 
 `TestAFindingThatStaysIsAsOpenAsIfNothingHadExpired` and `TestACutDoesNotLoadAllOfALargeFinding` show them.
 

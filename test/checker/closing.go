@@ -10,7 +10,7 @@ import (
 
 // From feature level 5 on, a resolve closes only what its node held. With an `at`, it closes only what is dated up to that,
 // and also any code from before it. It must close what its node surely held. If the audit has its block, it closes just what that lists.
-// Under a total it lists all dates before the far horizon. A claim's own date is listed for it only if the block names the claim too.
+// A claim's own date is listed for it only if the block names the claim too.
 
 const (
 	listingLevel, listingVersion = 5, 8
@@ -99,7 +99,7 @@ func (r closer) mayListLateRun(c *claim, late span) bool {
 // mayListWithin reports whether the resolve can list a date within some bounds.
 func (r closer) mayListWithin(time span) bool {
 	b := r.signing.blocks[r.id]
-	if b.Version < listingVersion || len(b.Seen) >= mostListed || time.least < int(b.SeenBefore) {
+	if b.Version < listingVersion || len(b.Seen) >= mostListed {
 		return true
 	}
 	i, _ := slices.BinarySearch(b.Seen, history.Time(time.least))
@@ -187,9 +187,7 @@ func (r closer) mustClose(f *finding, c, root *claim, late span, times []span) b
 
 // lists reports whether its block lists a date for c.
 func (r closer) lists(c *claim, date history.Time) bool {
-	b := r.signing.blocks[r.id]
-	_, listed := slices.BinarySearch(b.Seen, date)
-	listed = listed || date < b.SeenBefore
+	_, listed := slices.BinarySearch(r.signing.blocks[r.id].Seen, date)
 	return listed && (date != c.at || r.names(c)) || date == c.at && r.closesByID(c)
 }
 

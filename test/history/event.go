@@ -146,8 +146,6 @@ type Block struct {
 	After   Time   `json:"after,omitempty"`
 	// Seen has the first date of each span that a resolve lists.
 	Seen []Time `json:"seen,omitempty"`
-	// SeenBefore is the end of its span for all origins that begins at 0, if it has one.
-	SeenBefore Time `json:"seen_before,omitempty"`
 	// Named has, in order, the first 16 hex digits of each hash that a resolve names. A claim from NamedFrom on needs that.
 	Named     []string `json:"named,omitempty"`
 	NamedFrom Time     `json:"named_from,omitempty"`

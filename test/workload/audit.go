@@ -253,9 +253,6 @@ func summed(block httpapi.Block) history.Block {
 	if len(items) > seen && cbor.Unmarshal(items[seen], &spans) == nil {
 		for ; len(spans) >= spanSize; spans = spans[spanSize:] {
 			b.Seen = append(b.Seen, history.Time(binary.BigEndian.Uint64(spans[4:])))
-			if [12]byte(spans) == [12]byte{} {
-				b.SeenBefore = history.Time(binary.BigEndian.Uint64(spans[12:]) + 1)
-			}
 		}
 		slices.Sort(b.Seen)
 	}
