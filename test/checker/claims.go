@@ -117,8 +117,8 @@ func (k *checker) judgeClaim(v view, c *claim, shown httpapi.Claim) {
 	if shown.ID != c.id || clockOf(shown.ID) != c.clock {
 		k.fail(Survives, v.Event, "id %s for a claim that has id %s and clock %016x", shown.ID, c.id, int64(c.clock))
 	}
-	if c.lifted != 0 && !v.mayBeBeforeHorizon(c.lifted) {
-		k.fail(Survives, v.Event, "id %s for a resolve with the clock %016x, which no horizon can have passed", shown.ID, int64(c.lifted))
+	if c.lifted != 0 {
+		k.judgeLifted(v, c)
 	}
 	switch {
 	case shown.Status == httpapi.Pending:
