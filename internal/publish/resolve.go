@@ -73,6 +73,9 @@ func (s *sealer) listed(p *Outcome, r *Draft) (claim.Claim, error) {
 	if repeats, err := s.repeatResolve(&c, parent.Finding); repeats || err != nil || onlyLooking {
 		return c, err
 	}
+	if err := s.checkVoidsByName(&c); err != nil {
+		return c, err
+	}
 	if err := s.fillResolve(&c, parent.Finding, r.Dated); err != nil {
 		return c, err
 	}

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"tallowreach.example/echomem/claim"
+	"tallowreach.example/echomem/internal/identity"
 )
 
 func TestNoDateEscapesAnOngoingVoidUntilItEnds(t *testing.T) {
@@ -38,5 +41,30 @@ func TestNoDateNearThePresentEscapesAnOngoingVoid(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAVoidedResolveIsNotMadeAgainOnceItHasExpired(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		seen := n.say(n.ann, in(0, builtAt(time.Now().Add(-48*time.Hour))))
+		fixed := func(ago time.Duration) Draft { return dated(time.Now().Add(-ago), resolveOf(seen)) }
+		expired, held, other := fixed(time.Hour), fixed(2*time.Hour), fixed(3*time.Hour)
+		voided := n.say(n.ann, held)
+		for _, named := range []identity.NamedClaim{{ID: claim.MakeID(seen.Clock()+1, [32]byte{1}), At: expired.At}, {ID: voided, At: held.At}} {
+			must(n.Registry.Add(must(n.lab.Authority.VoidNamed("a", []identity.NamedClaim{named}))...))
+		}
+		n.LabHorizon = horizonAt(time.Now().Add(-time.Minute))
+		for range 2 { // with its parent after the horizon, and then before it
+			if _, refused := errors.AsType[*ExpiredError](send(n.t, n.Publisher, n.ann, expired)[0].Err); !refused {
+				n.t.Error("the resolve was made again")
+			}
+			n.LabHorizon = horizonAt(time.Now())
+		}
+		if n.say(n.ann, held) != voided {
+			n.t.Error("one that is held has another id")
+		}
+		held.Body = "another resolve"
+		n.say(n.ann, held, other)
+		n.say(n.bob, expired)
 	})
 }
