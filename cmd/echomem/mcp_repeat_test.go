@@ -22,6 +22,9 @@ type fault struct {
 	status int
 }
 
+// owed is a refilled node's answer to an older request, while another node is down.
+var owed = fault{"/claims", http.StatusServiceUnavailable}
+
 // connectThroughFaults connects a node's first agent through a proxy, whose failures ask for a longer wait than any client has.
 func connectThroughFaults(t *testing.T, node *cluster.Process) (mcpAgent, chan<- fault) {
 	address, err := url.Parse(node.Node.API)
@@ -32,7 +35,9 @@ func connectThroughFaults(t *testing.T, node *cluster.Process) (mcpAgent, chan<-
 		case f := <-faults:
 			if strings.HasSuffix(r.URL.Path, f.ending) && (r.Method == http.MethodPost) == (f.ending == "/claims") {
 				w.Header().Set("Retry-After", "3600")
-				w.WriteHeader(f.status)
+				if w.WriteHeader(f.status); f == owed {
+					_, _ = fmt.Fprintf(w, `{"type":%q,"field":"default_at","detail":"it needs every other node"}`, client.ProblemUndecided)
+				}
 				return
 			}
 			faults <- f
@@ -82,6 +87,20 @@ func TestMCPKnowsWhenARepeatedCallIsNew(t *testing.T) {
 			faults <- (fault{"/claims", http.StatusGone})
 			if ann.call("observe", seen(t, "1"), "Count 1")["id"] == first {
 				t.Error("it has the old id")
+			}
+		},
+		"an observation that a refill has lost": func(t *testing.T, ann mcpAgent, faults chan<- fault) {
+			first := ann.call("observe", seen(t, "1"), "Count 1")["id"]
+			faults <- owed
+			if ann.call("observe", seen(t, "1"), "Count 1")["id"] == first {
+				t.Error("it has the old id")
+			}
+		},
+		"a resolve with no answer waits after a refill": func(t *testing.T, ann mcpAgent, faults chan<- fault) {
+			fix := object{"finding": byHTTP(t, 1).Finding}
+			for _, f := range []fault{lost, owed} {
+				faults <- f
+				ann.refused("resolve", fix, "repeating the same call")
 			}
 		},
 		"a resolve that failed is undone by its one id": func(t *testing.T, ann mcpAgent, faults chan<- fault) {
