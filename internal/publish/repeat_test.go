@@ -2,6 +2,7 @@ package publish
 
 import (
 	"testing"
+	"time"
 
 	"tallowreach.example/echomem/claim"
 )
@@ -100,6 +101,25 @@ func TestALogUnderASecondMethodsNameGetsItsFirstClaim(t *testing.T) {
 		} {
 			if id == first {
 				t.Errorf("%s was not stored", what)
+			}
+		}
+	})
+}
+
+func TestABatchGivesALogOneMethod(t *testing.T) {
+	withDatingNode(t, func(n *datingNode) {
+		var drafts []Draft
+		for i, item := range [][3]string{{"asan", "1", ""}, {"fuzz", "1", ""}, {"lint", "1", ""}, {"fuzz", "2", ""}, {"fuzz", "1", "news"}} {
+			c := logOf(item[1])
+			c.Method, c.Body = item[0], item[2]
+			drafts = append(drafts, in(time.Duration(i)*time.Microsecond, c))
+		}
+		for _, attempt := range []string{"first", "second"} {
+			got := sendBatch(n.t, n.Publisher, n.ann, false, drafts)
+			for i, want := range []string{"asan", "asan", "asan", "fuzz", "fuzz"} {
+				if held, err := n.Queries.Claim(got[i].ID); got[i].Err != nil || held.Method != want {
+					n.t.Errorf("at the %s attempt, item %d has the method %q: %v, %v", attempt, i, held.Method, got[i].Err, err)
+				}
 			}
 		}
 	})

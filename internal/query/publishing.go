@@ -98,10 +98,10 @@ func (q *Queries) Withdrawn(origin string, id claim.FindingID, key claim.Digest)
 	return held, found, err
 }
 
-// mostCompared bounds the blocks that one request reads, if its agent gives one key to ever new text.
-const mostCompared = 256
+// MostCompared bounds the blocks that one request reads, if its agent gives one key to ever new text.
+const MostCompared = 256
 
-// WithdrawnLike is Withdrawn for any such claim that passes a test, among the mostCompared that came last.
+// WithdrawnLike is Withdrawn for any such claim that passes a test, among the MostCompared that came last.
 func (q *Queries) WithdrawnLike(origin string, id claim.FindingID, key claim.Digest, like func(*ledger.Held) bool) (held ledger.Held, found bool, err error) {
 	return q.lastBearer(origin, id, key, like, (*withdrawals).spends)
 }
@@ -115,7 +115,7 @@ func (q *Queries) lastBearer(
 			return nil
 		}
 		bearers, err := w.bearersOf(w.in, name)
-		for i, left := len(bearers)-1, mostCompared; i >= 0 && left > 0 && !found && err == nil; i-- {
+		for i, left := len(bearers)-1, MostCompared; i >= 0 && left > 0 && !found && err == nil; i-- {
 			if c := &bearers[i]; c.Seq < w.end && w.isOwn(c) && withdrawn(w, c, &err) {
 				held, err = w.Load(c.Seq)
 				found, left = err == nil && like(&held), left-1
