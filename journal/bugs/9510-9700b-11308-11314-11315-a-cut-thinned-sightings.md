@@ -16,7 +16,7 @@ That guesses which ones a later resolve, retraction or restore will need, and th
 **Fixed.** From feature level 6, a finding of which any claim stays keeps all its standing sightings until the far horizon, unless over 128 plain ones are old. [The decision](../design/a-finding-keeps-its-steps.md) has the cost.
 At every level, a cut counts a group by its fold, as reads do.
 
-**Left.** Past the far horizon, and in such a flood, sightings still go, so these bugs remain there. A cut still loads all of a finding that has a flood and a resolve, or that loses a claim with evidence. A cut below level 6 keeps what it did.
+**Left.** Past the far horizon, and in such a flood, sightings still go, so these bugs remain there. [A fix for 11314 and 11315](13200-a-span-under-a-total-hid-regressions.md) was taken out. A cut still loads all of a finding that has a flood and a resolve, or that loses a claim with evidence. A cut below level 6 keeps what it did.
 
 `TestAFindingThatStaysIsAsOpenAsIfNothingHadExpired` and `TestACutDoesNotLoadAllOfALargeFinding` show them.
 
