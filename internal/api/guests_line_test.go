@@ -124,20 +124,15 @@ func TestAnAnswerThatLapsesWhileItIsConfirmedIsReadAgain(t *testing.T) {
 	})
 }
 
-func TestASecondPeerConfirmsACountThatHasOnlyJustFallen(t *testing.T) {
+// A stand-in that lies could otherwise show a count that no honest node has.
+func TestASecondPeerConfirmsNoCountThatHasFallen(t *testing.T) {
 	inGuestLab(t, func(t *testing.T, l *guestLab) {
 		seen := l.second.publish(sighting("crash"))
 		l.standIn.do(t.Context(), http.MethodPost, "/v1/blocks", strings.NewReader(l.second.get("/v1/blocks").text))
 		time.Sleep(time.Minute)
 		l.second.publish(onParent("retract", seen))
-		reply := l.own.get("/v1/findings")
-		if wantVia(t, reply, http.StatusOK, "stand-in"); !strings.Contains(reply.text, `"count":1`) {
-			t.Errorf("got %s", reply.text)
-		}
-		time.Sleep(10 * time.Second)
-		l.second.publish(onParent("relay", seen)) // which makes the retraction no newer
 		if reply := l.own.get("/v1/findings"); strings.Contains(reply.text, `"count":1`) {
-			t.Errorf("long after the retraction, it shows %s", reply.text)
+			t.Errorf("just after the retraction, it shows %s", reply.text)
 		}
 	})
 }

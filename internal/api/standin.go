@@ -268,21 +268,21 @@ func (s *server) confirm(ctx context.Context, counts []guest.Count, asked time.T
 	return denied, err
 }
 
-// reaches allows for a finding's count to have fallen since a ready stand-in could have read it.
 func (s *server) reaches(ctx context.Context, shown *guest.Count) (bool, error) {
+	var own client.Finding
 	if id, err := parseID("id", shown.ID); err == nil {
 		held, err := s.Queries.Claim(id)
 		c := claimOf(&held)
 		return err == nil && c.Count != nil && float64(*c.Count) >= shown.Count, err
 	} else if id, err := parseFindingID("id", shown.ID); err == nil {
-		return s.Queries.WasLately(ctx, id, syncWithin, func(f query.Finding) bool { return bearsOut(findingOf(f), shown) })
+		f, _, _, err := s.Queries.ReadFinding(ctx, id, false, false)
+		if err != nil {
+			return false, err
+		}
+		own = findingOf(f)
 	}
-	return false, nil
-}
-
-func bearsOut(own client.Finding, shown *guest.Count) bool {
 	same := func(shown *string, own string) bool { return shown == nil || *shown == own }
 	return same(shown.Subject, own.Subject) && same(shown.Verdict, own.Verdict) &&
 		float64(own.Count) >= shown.Count && float64(own.OpenCount) >= shown.Open &&
-		float64(own.JoinedCount) >= shown.Joined && float64(own.JoinedOpenCount) >= shown.JoinedOpen
+		float64(own.JoinedCount) >= shown.Joined && float64(own.JoinedOpenCount) >= shown.JoinedOpen, nil
 }
