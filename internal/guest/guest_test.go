@@ -215,6 +215,23 @@ func TestAGuestOfAnEarlierReleaseIsDeclined(t *testing.T) {
 	}
 }
 
+// It would take a rebuild for an empty disk, and may have gone back since the guest's records were written.
+func TestAPeerOfAnEarlierReleaseIsNotUsed(t *testing.T) {
+	g, _ := newGuest(t)
+	g.Dial = func(context.Context, identity.Node) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			if l := (&link{conn: far, silence: maxSilence}); l.receive(new(Request)) == nil {
+				_ = l.send(Reply{Process: 1})
+			}
+		}()
+		return near, nil
+	}
+	if _, err := g.greet(t.Context(), g.candidates()[0]); err == nil {
+		t.Error("it was taken for a peer")
+	}
+}
+
 func TestASecondPeerThatMissesADeadlineIsDroppedAndNotTheStandIn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, peers := newGuest(t)

@@ -54,6 +54,8 @@ type Write struct {
 // A Reply answers a Request, unless it has Unsigned. The guest then sends their signatures, and gets another.
 // A long Answer takes several.
 type Reply struct {
+	// Level is the peer's. The guest's records may be from before that went back to an earlier release.
+	Level int `json:"level,omitzero"`
 	// Declined says why the peer cannot serve this guest now.
 	Declined string `json:"declined,omitempty"`
 	// Busy says that it declines only this connection, and has not read the request.

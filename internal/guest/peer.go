@@ -40,6 +40,9 @@ type peer struct {
 func (g *Guest) greet(ctx context.Context, node identity.Node) (*peer, error) {
 	p := &peer{holder: newHolder(false), node: node, links: semaphore.NewWeighted(mostLinks)}
 	reply, err := g.ask(ctx, p, Request{Holders: *g.holders.Load()}, Hooks{})
+	if err == nil && reply.Level < Level {
+		err = errors.New("it runs an earlier release")
+	}
 	if err != nil {
 		p.hangUp()
 		return nil, err

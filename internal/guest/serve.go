@@ -74,7 +74,9 @@ func (l *link) work(ctx context.Context, size uint32, handle Handler) (Reply, er
 	} else if r.Level < Level {
 		return Reply{Declined: errOlderGuest.Error()}, nil
 	}
-	return handle(ctx, &r, from), nil
+	reply := handle(ctx, &r, from)
+	reply.Level = Level
+	return reply, nil
 }
 
 func (l *link) sendPart(part Answer) error {
