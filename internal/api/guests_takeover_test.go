@@ -45,6 +45,20 @@ func TestWhoeverTakesOverFromADeadPeerDoubtsAnEchoForAMinute(t *testing.T) {
 	}
 }
 
+// Tools take only passed answers from a node that is refilling, and a ready one gives none.
+func TestAReadyNodeIsNotRefillingThoughItsStandInHasDied(t *testing.T) {
+	inGuestLab(t, func(t *testing.T, l *guestLab) {
+		l.show()
+		l.standIn.dead.Store(true)
+		for _, catchingUp := range []bool{true, false} {
+			l.own.mesh.catchingUp.Store(catchingUp)
+			if status := l.own.get("/v1/status"); status.status != http.StatusOK || (status.json["refilling_since"] != nil) != catchingUp {
+				t.Errorf("catching up: %t, its status is %s", catchingUp, status.text)
+			}
+		}
+	})
+}
+
 func TestAPassedClaimWhoseParentIsAwayHoldsUpCallsOnlyOnce(t *testing.T) {
 	for _, via := range []string{"second", ""} {
 		inGuestLab(t, func(t *testing.T, l *guestLab) {
