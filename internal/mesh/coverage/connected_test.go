@@ -114,3 +114,18 @@ func TestNoNodeStandsInForAKeptDiskWhileAnotherOwes(t *testing.T) {
 		}
 	}
 }
+
+// The two that it has not met may have the only other copies of the guest's claims.
+func TestNoNodeStandsInForAnEphemeralKeptDiskUntilItHasMetAll(t *testing.T) {
+	n := newRefilled(t)
+	n.syncWith("b", "c", "d", "e")
+	admits := func(keptDisk bool) bool {
+		return n.WouldAdmit(n.now, n.now-time.Second, n.roster.Len(), true, keptDisk)
+	}
+	if n.syncWith("b", "c"); admits(true) || !admits(false) {
+		t.Errorf("having met two, it stands in for a kept disk: %t, and for an empty one: %t", admits(true), admits(false))
+	}
+	if n.syncWith("b", "c", "d", "e"); !admits(true) {
+		t.Error("having met all, it does not stand in")
+	}
+}
