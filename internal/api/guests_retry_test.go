@@ -41,6 +41,42 @@ func TestARetryAtHomeOfAPassedRequestUndoesNoRetraction(t *testing.T) {
 	})
 }
 
+func TestNoRetryUndoesARetractionWhoeverTakesOverAndHoweverFastItsAgentsClock(t *testing.T) {
+	for _, via := range []string{"second", ""} {
+		for _, ahead := range []time.Duration{0, 9 * time.Minute} {
+			inGuestLab(t, func(t *testing.T, l *guestLab) {
+				l.guest.End()
+				earlier := l.own.publish(sighting("crash"))
+				l.second.do(t.Context(), http.MethodPost, "/v1/blocks", strings.NewReader(l.own.get("/v1/blocks?stale=true").text))
+				l.guest.Begin(true)
+				time.Sleep(time.Second)
+				request := sighting("crash", "body", "again", "default_at", stamp(time.Now().Add(ahead)))
+				wantVia(t, l.own.post(request), http.StatusCreated, "stand-in")
+				l.standIn.dead.Store(true)
+				l.second.dead.Store(via == "")
+				time.Sleep(2 * time.Minute)
+				now := time.Now().Add(ahead)
+				l.own.publish(fmt.Sprintf(`{"kind":"retract","parents":[%q],"default_at":%q}`, earlier, stamp(now)))
+				wantVia(t, l.own.post(request), http.StatusServiceUnavailable, via)
+				wantVia(t, l.own.post(sighting("crash", "default_at", stamp(now.Add(-time.Second)))), http.StatusCreated, via)
+			})
+		}
+	}
+}
+
+func TestANodeThatRestartsAllowsForAPassedRequestOfAFastAgent(t *testing.T) {
+	inGuestLab(t, func(t *testing.T, l *guestLab) {
+		l.guest.End()
+		now := time.Now().Add(9 * time.Minute)
+		l.own.publish(fmt.Sprintf(`{"kind":"retract","parents":[%q],"default_at":%q}`, l.own.publish(sighting("crash")), stamp(now)))
+		equal(t, "noting it", l.own.Store.Manifest().Update(func(r *manifest.Record) { r.PassedUntil = time.Now().UnixMicro() }), nil)
+		request := sighting("crash", "body", "again", "default_at", stamp(now.Add(-time.Second)))
+		wantVia(t, l.own.post(request), http.StatusServiceUnavailable, "")
+		l.own.mesh.status.Store(&mesh.Status{Ready: true, Connected: 3, Roster: 3, SyncedAt: time.Now().Add(time.Second)})
+		wantVia(t, l.own.post(request), http.StatusCreated, "")
+	})
+}
+
 func TestAPassedRetryKeepsTheDateThatItsOwnNodeCorrected(t *testing.T) {
 	inGuestLab(t, func(t *testing.T, l *guestLab) {
 		const fast = 5 * time.Minute

@@ -199,16 +199,20 @@ func (s *server) lacksAny(shown []guest.Showing, now time.Time) bool {
 	return slices.ContainsFunc(shown, func(by guest.Showing) bool { return by.Node != s.Node && !s.Mesh.SyncedWith(by.Node, by.Moment(now)) })
 }
 
-// passedUntil returns the latest time at which this node may have passed a claim that it lacks, in microseconds.
+// passedUntil returns the latest default time of a claim that this node may have passed and lacks, in microseconds.
 func (s *server) passedUntil() uint64 {
-	until := min(s.Store.Manifest().Record().PassedUntil, time.Now().Add(-s.publisher.Age()).UnixMicro())
-	if until = max(until, s.Guest.SignedAt()); until == 0 {
+	noted := min(s.Store.Manifest().Record().PassedUntil, time.Now().Add(-s.publisher.Age()).UnixMicro())
+	last := max(noted, s.Guest.SignedAt())
+	if last == 0 {
 		return 0
 	}
-	if peers := s.Mesh.Status(); peers.Ready && peers.Connected == peers.Roster && peers.SyncedAt.UnixMicro() > until {
+	if peers := s.Mesh.Status(); peers.Ready && peers.Connected == peers.Roster && peers.SyncedAt.UnixMicro() > last {
 		return 0
 	}
-	return uint64(until)
+	if noted != 0 { // the manifest goes by this node's clock, and an agent's may be ahead
+		noted += publish.MaxAhead.Microseconds()
+	}
+	return max(uint64(noted), s.Guest.PassedUntil())
 }
 
 func notPassed(err error) error {
@@ -293,6 +297,7 @@ func (p *Passer) publish(c *call, batch, open bool) (bool, error) {
 	defer cancel()
 	call := callOf(c, request)
 	call.Corrections = publish.CorrectionsFor(drafts, (*p.record.Load())().Corrections)
+	call.DefaultAt = publish.LatestDefault(drafts)
 	hooks := guest.Hooks{Sign: p.signerOf(c, drafts, call.Corrections)}
 	if batch {
 		hooks.Stream = c.relayResults

@@ -131,7 +131,8 @@ func (s *server) standIn(ctx context.Context, call *guest.Call, v *visit) (answe
 			return answer, err
 		}
 	}
-	v.agent, v.Corrections, v.LacksShown = call.Agent, call.Corrections, s.lacksAny(call.Shown, v.received)
+	v.agent, v.Corrections, v.PassedUntil = call.Agent, call.Corrections, call.PassedUntil
+	v.LacksShown = s.lacksAny(call.Shown, v.received)
 	request, err := http.NewRequestWithContext(context.WithValue(ctx, visitKey{}, v), call.Method, string(call.URI), bytes.NewReader(call.Body))
 	if err != nil {
 		return answer, err

@@ -81,6 +81,8 @@ type Guest struct {
 	choice
 	memory
 	shown
+	// defaults has the latest DefaultAt that was signed for each process.
+	defaults map[uint64]uint64
 	// own and ownAccepted are the guest's store, as given writes that may wait and as given those that may not.
 	own, ownAccepted holder
 }
@@ -89,7 +91,7 @@ type Guest struct {
 func New(c Config) *Guest {
 	return &Guest{
 		Config: c, choice: choice{heard: make(chan struct{})}, shown: shown{shownBy: map[*peer]time.Time{}},
-		own: newHolder(true), ownAccepted: newHolder(true),
+		defaults: map[uint64]uint64{}, own: newHolder(true), ownAccepted: newHolder(true),
 	}
 }
 
@@ -106,6 +108,23 @@ func (g *Guest) HasPassed() bool { return g.passed.Load() }
 
 // SignedAt returns when a passed claim was last signed, in microseconds since 1970, or 0.
 func (g *Guest) SignedAt() int64 { return g.signedAt.Load() }
+
+// PassedUntil returns the latest DefaultAt that was signed for any peer, or 0.
+func (g *Guest) PassedUntil() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.passedUntil(0)
+}
+
+// passedUntil leaves out one process. It needs mu.
+func (g *Guest) passedUntil(but uint64) (until uint64) {
+	for process, at := range g.defaults {
+		if process != but {
+			until = max(until, at)
+		}
+	}
+	return until
+}
 
 // Age returns how long ago the node became a guest, which it must have.
 func (g *Guest) Age() time.Duration { return time.Since(*g.began.Load()) }
@@ -235,7 +254,7 @@ func (g *Guest) Publish(ctx context.Context, call Call, hooks Hooks) (Answer, er
 		var signed []*write
 		hooks.Sign = func(claims []publish.Unsigned) (signatures []sig.Signature, err error) {
 			if signatures, err = sign(claims); err == nil {
-				signed, err = g.noteSigned(p, claims, signatures)
+				signed, err = g.noteSigned(p, call.DefaultAt, claims, signatures)
 			}
 			return signatures, err
 		}
@@ -271,7 +290,7 @@ func (g *Guest) Publish(ctx context.Context, call Call, hooks Hooks) (Answer, er
 }
 
 // noteSigned remembers claims before their signatures leave. So whoever takes over has even those whose reply never came.
-func (g *Guest) noteSigned(p *peer, claims []publish.Unsigned, signatures []sig.Signature) ([]*write, error) {
+func (g *Guest) noteSigned(p *peer, defaultAt uint64, claims []publish.Unsigned, signatures []sig.Signature) ([]*write, error) {
 	writes := make([]Write, len(claims))
 	for i, c := range claims {
 		writes[i] = Write{Payload: c.Payload, Signature: signatures[i]}
@@ -283,6 +302,7 @@ func (g *Guest) noteSigned(p *peer, claims []publish.Unsigned, signatures []sig.
 	}
 	if signed := g.remember(writes, &p.holder); signed != nil {
 		g.signedAt.Store(time.Now().UnixMicro())
+		g.defaults[p.process] = max(g.defaults[p.process], defaultAt)
 		return signed, nil
 	}
 	return nil, Own(ErrBusy)
@@ -349,7 +369,7 @@ func (g *Guest) brief(ctx context.Context, p *peer) (err error) {
 func (g *Guest) call(ctx context.Context, p *peer, call Call, hooks Hooks) (Answer, error) {
 	g.passed.Store(true)
 	g.mu.Lock()
-	call.Shown = g.showings(p.process)
+	call.Shown, call.PassedUntil = g.showings(p.process), g.passedUntil(p.process)
 	g.mu.Unlock()
 	reply, err := g.ask(ctx, p, Request{Call: &call}, hooks)
 	if class := reply.Answer.Status / 100; err == nil && class != 2 && class != 4 && class != 5 {

@@ -41,6 +41,10 @@ type Call struct {
 	Corrections []publish.Correction `json:"corrections,omitempty"`
 	// Shown has the other peers that have answered lately. This one must be in sync as of then.
 	Shown []Showing `json:"shown,omitempty"`
+	// DefaultAt is the latest default time of its claims, in microseconds. The guest alone reads it.
+	DefaultAt uint64 `json:"-"`
+	// PassedUntil is the latest DefaultAt that the guest has signed for any other process. This one may lack those claims.
+	PassedUntil uint64 `json:"passed_until,omitzero"`
 }
 
 // A Write is a claim that the guest has lately signed.

@@ -44,6 +44,8 @@ type Guest struct {
 	Corrections []Correction
 	// LacksShown is set if its agents may have read claims through another peer, which this node has yet to get.
 	LacksShown bool
+	// PassedUntil is the latest default time of the claims that other peers have published for it, or 0.
+	PassedUntil uint64
 }
 
 // A guest's claim waits parentsWithin for parents that are on their way.
@@ -86,6 +88,16 @@ func (s *sealer) otherTimes(r *Draft) ([]uint64, error) {
 		return r.correctedTimes(s.guest.Corrections), nil
 	}
 	return s.corrections.otherTimes(r)
+}
+
+// LatestDefault returns the latest default time that an agent has given for any of some drafts, and that a peer could take.
+func LatestDefault(drafts []Draft) (latest uint64) {
+	for i := range drafts {
+		if r := &drafts[i]; r.Timing != nil && !r.tooFarAhead(r.Timing.Given) {
+			latest = max(latest, r.Timing.Given)
+		}
+	}
+	return latest
 }
 
 // mayHavePassed reports whether an earlier attempt of a request may be on a stand-in, and not here.
