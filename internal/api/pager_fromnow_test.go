@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,36 @@ func TestFromNowPagesABugThatALaterLinkConfirms(t *testing.T) {
 	})
 }
 
+// This group's subjects are too long for a watch to give.
+func TestFromNowAsksForAGroupThatItsWatchDoesNotName(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]string{0: "[new false]", 2 * time.Second: "[crash true new false]"} {
+		withPagedNode(t, fromNow(joinedCrashes), func(n *pagedNode) {
+			n.raiseLevel()
+			n.condition, n.roundTrip = twiceExploitable, roundTrip
+			n.judge("crash", "reported")
+			n.judge("analysis", "exploitable")
+			n.join("crash", "analysis")
+			for i := range 80 {
+				n.join("analysis", fmt.Sprint(strings.Repeat("x", 900), i))
+			}
+			n.startPager()
+			n.judge("new", "reported", "exploitable")
+			time.Sleep(20 * time.Minute)
+			n.stop()
+			equal(t, "the reports, and whether each is in doubt", n.doubts(), want)
+		})
+	}
+}
+
+func (n *pagedNode) doubts() string {
+	var told []string
+	for _, r := range n.heard {
+		told = append(told, fmt.Sprint(r.Subject, " ", r.InDoubt))
+	}
+	slices.Sort(told)
+	return fmt.Sprint(told)
+}
+
 // A first fill brings old and new claims alike, and so do the records.
 func TestFromNowPagesInDoubtWhatARefilledNodeCannotPlace(t *testing.T) {
 	for _, condition := range []client.Condition{{}, twiceExploitable} {
@@ -82,12 +113,7 @@ func TestFromNowPagesInDoubtWhatARefilledNodeCannotPlace(t *testing.T) {
 					})
 					time.Sleep(time.Minute)
 					n.stop()
-					var told []string
-					for _, r := range n.heard {
-						told = append(told, fmt.Sprint(r.Subject, " ", r.InDoubt))
-					}
-					slices.Sort(told)
-					equal(t, "the reports, and whether each is in doubt", fmt.Sprint(told), "[backdated true new false]")
+					equal(t, "the reports, and whether each is in doubt", n.doubts(), "[backdated true new false]")
 				})
 			})
 		}

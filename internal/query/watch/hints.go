@@ -64,8 +64,10 @@ func (w *Watch) subjectsAtStart(s *shift, subject string) ([]string, error) {
 		return nil, nil
 	}
 	group, err := s.after.GroupOf(subject)
-	if err != nil || group.TooMany || len(group.Subjects) < 2 || sizeOf(group.Subjects) > mostSubjectBytes {
+	if err != nil || group.TooMany || len(group.Subjects) < 2 {
 		return nil, err
+	} else if sizeOf(group.Subjects) > mostSubjectBytes { // so that the reader knows to ask
+		return []string{subject}, nil
 	}
 	return group.Subjects, nil
 }

@@ -49,12 +49,11 @@ func (r *run) skipPast(ctx context.Context) error {
 		return err
 	}
 	r.skip(stood)
-	r.Doubted = map[string]bool{}
 	for id, f := range present.findings {
 		_, skipped := r.Standing[id]
 		// A node that was down lacked what the lab confirmed meanwhile. That looks just like news with old dates.
 		mayBeOld := !f.latest.After(then) || stood.unsure[id] && !f.earliest.After(then)
-		mark(r.Doubted, id, mayBeOld && !skipped)
+		mark(r.Doubted, id, (mayBeOld || stood.doubted[id]) && !skipped)
 	}
 	return nil
 }
@@ -64,7 +63,7 @@ func (r *run) skip(stood naming) {
 	for id, f := range stood.findings {
 		r.remember(id, f.known)
 	}
-	r.SkipBefore = time.Time{}
+	r.SkipBefore, r.Doubted = time.Time{}, maps.Clone(stood.doubted)
 	if r.If.Count == 0 {
 		r.Resume = place{stood.position, stood.unsure}
 	}
@@ -74,8 +73,12 @@ func (r *run) skip(stood naming) {
 type naming struct {
 	findings map[string]named
 	// unsure has those that may have come to stand only after the time that was asked for. They are not among findings.
-	unsure   map[string]bool
+	unsure map[string]bool
+	// doubted has those that met the condition if their links are old. Nor are they among findings.
+	doubted  map[string]bool
 	position string
+	// past is empty from a node of 0.6.0.
+	past client.Past
 }
 
 type named struct {
@@ -115,27 +118,55 @@ func (r *run) whatStood(ctx context.Context, then time.Time, opened func() error
 		return stood, err
 	}
 	judged, err := r.readNaming(ctx, streams[1], then)
-	met := map[string]bool{}
-	for _, f := range judged.findings {
-		met[f.Subject] = true
-		for _, subject := range f.subjects {
-			met[subject] = true
+	if err != nil {
+		return stood, err
+	}
+	met, mayHaveMet, err := r.subjectsOf(ctx, judged)
+	for id, f := range stood.findings {
+		if !met[f.Subject] {
+			delete(stood.findings, id)
+			mark(stood.doubted, id, mayHaveMet[f.Subject])
 		}
 	}
-	maps.DeleteFunc(stood.findings, func(_ string, f named) bool { return !met[f.Subject] })
 	return stood, err
+}
+
+// subjectsOf returns the subjects of a naming's groups. A node must be asked if it runs 0.6.0, or gives only one subject of a very long group.
+// Only a prompt answer is as of the first start. A later one may have a newer link, so its subjects are returned apart.
+func (r *run) subjectsOf(ctx context.Context, n naming) (surely, perhaps map[string]bool, err error) {
+	surely, perhaps = map[string]bool{}, map[string]bool{}
+	for _, f := range n.findings {
+		surely[f.Subject] = true
+		subjects, into := f.subjects, surely
+		if unnamed := n.past == "" || len(subjects) == 1; unnamed && r.Threshold.Joined {
+			group, err := r.Node.Group(ctx, f.Subject)
+			for r.waitedOut(ctx, err) {
+				group, err = r.Node.Group(ctx, f.Subject)
+			}
+			if err != nil {
+				return nil, nil, err
+			}
+			if subjects = group.Subjects; time.Since(r.SkipBefore) > promptAnswer {
+				into = perhaps
+			}
+		}
+		for _, subject := range subjects {
+			into[subject] = true
+		}
+	}
+	return surely, perhaps, nil
 }
 
 // readNaming takes what a new watch with hints names.
 func (r *run) readNaming(ctx context.Context, stream *client.Stream[client.WatchEvent], then time.Time) (naming, error) {
-	n := naming{findings: map[string]named{}, unsure: map[string]bool{}}
+	n := naming{findings: map[string]named{}, unsure: map[string]bool{}, doubted: map[string]bool{}}
 	for {
 		switch e := next(stream); {
 		case r.waitedOut(ctx, e.err):
 		case e.err != nil:
 			return n, e.err
 		case e.Hint == client.Named:
-			n.position = e.position
+			n.position, n.past = e.position, e.Past
 			n.setAsideUnsure(e.Past, then)
 			return n, nil
 		case e.ID != "" && !e.Fell:
