@@ -41,6 +41,10 @@ type Call struct {
 	Corrections []publish.Correction `json:"corrections,omitempty"`
 	// Shown has the other peers that have answered lately. This one must be in sync as of then.
 	Shown []Showing `json:"shown,omitempty"`
+	// DefaultAt is the latest default time of its claims, in microseconds. The guest alone reads it.
+	DefaultAt uint64 `json:"-"`
+	// PassedUntil is the latest DefaultAt that the guest has signed for any other process. This one may lack those claims.
+	PassedUntil uint64 `json:"passed_until,omitzero"`
 }
 
 // A Write is a claim that the guest has lately signed.
@@ -54,6 +58,8 @@ type Write struct {
 // A Reply answers a Request, unless it has Unsigned. The guest then sends their signatures, and gets another.
 // A long Answer takes several.
 type Reply struct {
+	// Level is the peer's. The guest's records may be from before that went back to an earlier release.
+	Level int `json:"level,omitzero"`
 	// Declined says why the peer cannot serve this guest now.
 	Declined string `json:"declined,omitempty"`
 	// Busy says that it declines only this connection, and has not read the request.
