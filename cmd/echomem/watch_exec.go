@@ -46,8 +46,15 @@ func (s *session) awaitTurn(state string) (turn, error) {
 	}
 }
 
-// keepTurn is a script that is told a process id, and lives on after its input has ended for as long as that process does.
-const keepTurn = `read -r pid || exit; read -r _; while kill -0 "$pid"; do sleep 0.1; done`
+// keepTurn is a script that is told a process id, and lives on after its input has ended for as long as that process runs.
+// One that has ended may never be reaped, and is then in the state Z.
+const keepTurn = `read -r pid || exit
+read -r _
+while kill -0 "$pid"; do
+	read -r stat <"/proc/$pid/stat"
+	case $stat in *") Z "*) exit 0 ;; esac
+	sleep 0.1
+done`
 
 // run runs a command. Another process keeps the lock meanwhile, since the command's own descriptors are its user's.
 func (t turn) run(cmd *exec.Cmd) error {
