@@ -177,3 +177,15 @@ func TestASiteThatIsAloneGivesNo201IfOnlyOneSiteHasAZone(t *testing.T) {
 		})
 	}
 }
+
+func TestADeadMachineWithNoZoneStopsNo201OnceTheLabIsSaidToBeOneSite(t *testing.T) {
+	t.Parallel()
+	l := lab.New(t, lab.Plan{Nodes: 3, Init: []string{"--one-site"}})
+	l.Set(0, `zone = "east"`)
+	l.Set(1, `zone = "east"`)
+	l.Start(l.All()...)
+	awaitWhole(l)
+	l.Kill(2)
+	l.Administer(0, "upgrade", "finalize", "--one-site")
+	agentOf(t, l, 0, 0).publish(observation("in one site"))
+}

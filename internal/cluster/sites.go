@@ -70,8 +70,11 @@ func (s Sites) settle(authority *identity.Authority, view *identity.View, nodes 
 		return nil, errors.New("the lab requires zones, so leave out --one-site")
 	case s == OneSite && len(zones) > 1:
 		return nil, fmt.Errorf("the nodes are in the zones %s, so leave out --one-site", strings.Join(zones, ", "))
+	case s == OneSite && len(zones) == 1 && len(unplaced) > 0 && view.Level() >= identity.NoZoneLevel && !view.DeclaredZone(zones[0]):
+		record, err := authority.DeclareOneSite(zones[0])
+		return [][]byte{record}, err
 	case s == OneSite && !view.OneSite():
-		record, err := authority.DeclareOneSite()
+		record, err := authority.DeclareOneSite("")
 		return [][]byte{record}, err
 	case s == OneSite, view.ZonesRequired():
 		return nil, nil

@@ -26,12 +26,27 @@ func (v *View) ZonesRequired() bool { return v.zonesRequired }
 // SitesLevel is the feature level from which a lab on several hosts has zones, or the authority's word that it is one site.
 const SitesLevel = 5
 
-// NoZoneLevel is the feature level from which the nodes that have no zone are taken to be in one, unless no node has a zone and
-// the lab is known to be one site.
+// NoZoneLevel is the feature level from which the nodes that have no zone are taken to be in one, unless the lab is known
+// to be one site.
 const NoZoneLevel = 6
 
 // DeclareOneSite returns a record that says that any two hosts may hold the copies of a 201. RequireZones overrides it.
-func (a *Authority) DeclareOneSite() ([]byte, error) { return a.issue(statement{Kind: oneSite}) }
+// A zone, which needs NoZoneLevel, says that the nodes with that one and those with none are in the same site.
+func (a *Authority) DeclareOneSite(zone string) ([]byte, error) {
+	return a.issue(statement{Kind: oneSite, Zone: zone})
+}
+
+// AllInDeclaredZone reports whether the roster has one zone, and such a record names it.
+func (v *View) AllInDeclaredZone() bool {
+	if len(v.oneSiteZones) == 0 {
+		return false
+	}
+	zones, _ := v.Zones()
+	return len(zones) == 1 && v.DeclaredZone(zones[0])
+}
+
+// DeclaredZone reports whether such a record names a zone.
+func (v *View) DeclaredZone(zone string) bool { return slices.Contains(v.oneSiteZones, zone) }
 
 // OneSite reports whether the lab has that record.
 func (v *View) OneSite() bool { return v.oneSite }

@@ -25,7 +25,7 @@ type Placement struct {
 
 func placementOf(r *roster.Roster) Placement {
 	p := Placement{roster: r, zones: map[string]bool{}, Required: r.View.ZonesRequired()}
-	p.noneIsOne = !p.Required && r.View.Level() >= identity.NoZoneLevel
+	p.noneIsOne = !p.Required && r.View.Level() >= identity.NoZoneLevel && !r.View.AllInDeclaredZone()
 	p.unsaid = p.noneIsOne && r.View.SitesUnsaid()
 	permanent, host := r.View.Permanent(), r.Self.Host
 	if r.Self.Ephemeral && len(permanent) > 0 {
