@@ -143,3 +143,23 @@ func TestSalvageSetsNoPolicy(t *testing.T) {
 	same(t, "the records that came", salvaged.NewRecords, 0)
 	same(t, "whether a policy was left out", salvaged.LeftPolicy, true)
 }
+
+func TestSalvageBringsTheUndoingOfAPolicy(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 3})
+	awaitWhole(l)
+	l.Administer(2, "retain", "--claims", "10")
+	awaitWhole(l)
+	l.Stop(2)
+	administer(l, "retain", "--all")
+	l.Stop(0, 1)
+	l.Start(2)
+	l.Await("listening", listening, 2)
+	var salvaged struct {
+		NewRecords int  `json:"new_records"`
+		LeftPolicy bool `json:"left_policy"`
+	}
+	must(t, json.Unmarshal(l.MustRun(l.Nodes[2].As(0), "salvage", l.NodeDir(0), "--dir", l.NodeDir(2), "--json"), &salvaged))
+	same(t, "the records that came", salvaged.NewRecords, 1)
+	same(t, "whether a policy was left out", salvaged.LeftPolicy, false)
+}

@@ -24,7 +24,8 @@ func newSalvageCommand() *cobra.Command {
 		Long: "Send the records and claims in a stopped node's folder, pending ones included, to a node\n" +
 			"under the same authority key. Use it for a machine that has survived a lost lab, or that\n" +
 			"was retired or revoked before it could hand over. The node verifies all of it, the folder\n" +
-			"is not changed, and salvaging twice changes nothing. The lab keeps its own policy of expiry.",
+			"is not changed, and salvaging twice changes nothing. The lab keeps its own policy of expiry,\n" +
+			"unless the folder has a later one that keeps all that it does, and more.",
 		Example:           "  echomem salvage /var/lib/echomem",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
@@ -67,6 +68,8 @@ func (s *session) salvage(dir, data string) (err error) {
 	}
 	if err == nil && r.Refused+int64(len(read.Problems)) > 0 {
 		return fmt.Errorf("%s may not be wholly salvaged, so keep it: %d refused, and %s of damage", dir, r.Refused, terminal.Plural(len(read.Problems), "sign"))
+	} else if err == nil && r.LeftLooser {
+		return fmt.Errorf("the policy in %s is later than this lab's, and keeps some claims that the lab's drops; set the right one with `echomem retain`, and salvage again", dir)
 	}
 	return err
 }

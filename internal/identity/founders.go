@@ -40,6 +40,8 @@ type Merge struct {
 	Demoted []string
 	// Unplaced are the lab's permanent nodes that have no zone, if the export would have it require zones.
 	Unplaced []string
+	// Loosens is set if the lab would have a policy that keeps something which its present one does not, and Tightens for the reverse.
+	Loosens, Tightens bool
 }
 
 // PlanMerge compares the records that a node holds with those of an export.
@@ -60,6 +62,8 @@ func PlanMerge(held, export [][]byte) (m Merge, err error) {
 	after := newView(append(slices.DeleteFunc(theirs, func(r *record) bool {
 		return before.byID[r.id] != nil || len(ours) > 0 && r.Lab != ours[0].Lab // the node refuses another lab's
 	}), ours...))
+	present, merged := before.Policy().Retention, after.Policy().Retention
+	m.Loosens, m.Tightens = merged.KeepsMoreThan(present), present.KeepsMoreThan(merged)
 	m.NotBefore = time.UnixMicro(int64(old.lastIssued)).Truncate(time.Second).Add(time.Second).UTC()
 	for _, was := range before.Nodes() {
 		is, _ := after.Node(was.Name)

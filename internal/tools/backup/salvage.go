@@ -26,14 +26,16 @@ type Salvaged struct {
 	New int64 `json:"new"`
 	// LeftPolicy is set if the survivor has a policy of retention that the lab lacks.
 	LeftPolicy bool `json:"left_policy,omitzero"`
+	// LeftLooser is set if that policy is later than the lab's, and keeps more of some claims and less of others.
+	LeftLooser bool `json:"left_looser,omitzero"`
 }
 
 // Salvage gives a node the records and claims of a survivor that it lacks. They arrive as those of a returning node do, so reads go on,
 // unless some are from before the lab's horizon. Those may be of bugs that were fixed long ago, and hold back reads as a restore does.
 // It ends no wait for a restore, since nothing says that the survivor had all of its lab's claims.
 func Salvage(ctx context.Context, node *client.Client, from Survivor, onRefusal func(id, cause string)) (salvaged Salvaged, err error) {
-	var records [][]byte
-	if records, salvaged.LeftPolicy, err = withoutPolicies(ctx, node, from.Records); err != nil {
+	records, err := salvaged.settlePolicies(ctx, node, from.Records)
+	if err != nil {
 		return salvaged, err
 	}
 	source := backedUp{records: records, name: "salvage-" + from.Name, begin: func() bool { return false }, covers: func(string) bool { return false }}
@@ -59,16 +61,22 @@ func Salvage(ctx context.Context, node *client.Client, from Survivor, onRefusal 
 	return salvaged, err
 }
 
-// withoutPolicies leaves those out of a survivor's records, and reports whether the node lacks any. A survivor may have
-// stopped before its policy was taken back, and what that dropped could not be had again.
-func withoutPolicies(ctx context.Context, node *client.Client, records [][]byte) (rest [][]byte, lacked bool, err error) {
+// settlePolicies sends a survivor's policies only if the lab then keeps more, and nothing less, and returns the records that are to follow.
+// A survivor may have stopped before its policy was taken back, and what that dropped could not be had again.
+func (s *Salvaged) settlePolicies(ctx context.Context, node *client.Client, records [][]byte) ([][]byte, error) {
 	held, err := node.Records(ctx)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	merge, err := identity.PlanMerge(held, records)
+	if err != nil {
+		return nil, err
+	} else if merge.Loosens && !merge.Tightens {
+		return records, s.addRecords(ctx, node, merge.Policies) // at once, so that no claim expires as it arrives
+	}
 	isNew := func(policy []byte) bool {
 		return !slices.ContainsFunc(held, func(record []byte) bool { return bytes.Equal(record, policy) })
 	}
-	return merge.Records, slices.ContainsFunc(merge.Policies, isNew), err
+	s.LeftPolicy, s.LeftLooser = slices.ContainsFunc(merge.Policies, isNew), merge.Loosens
+	return merge.Records, nil
 }
