@@ -54,3 +54,33 @@ func TestAVoidOnANewDiskHasADoubtUntilEveryNodeHasBeenHeard(t *testing.T) {
 	l.AwaitReady(0)
 	wantVoid(t, l, 0, "may lack some of its agents' claims", lastHour...)
 }
+
+func TestAVoidNamesThePendingClaimsThatARestorePutInOtherPools(t *testing.T) {
+	t.Parallel()
+	l := lab.Up(t, lab.Plan{Nodes: 4})
+	awaitWhole(l)
+	good, waiting := map[int]string{}, map[int]string{}
+	for node := 1; node < len(l.Nodes); node++ { // several, since the restore's node may choose any as a keeper
+		a := agentOf(t, l, node, 1)
+		good[node] = a.publish(observation("good")).ID
+		waiting[node] = a.publishAs(httpapi.Pending, derivation("waits", inventedID(node))).ID
+	}
+	awaitClaims(l, 3)
+	folder := filepath.Join(l.Dir, "backups")
+	l.MustRun(l.Nodes[0].As(0), "backup", folder)
+	l.Stop(l.All()...)
+	for node := range l.Nodes {
+		l.Wipe(node)
+	}
+	l.Start(l.All()...)
+	l.Await("listening", listening, l.All()...)
+	l.MustRun(l.Nodes[0].As(0), "restore", folder, "--dir", l.NodeDir(0))
+	awaitClaims(l, 3)
+	awaitWhole(l)
+	for node, after := range good {
+		said := l.MustRun(l.Nodes[node].As(0), "void", "agent", agentOf(t, l, node, 1).name, "--after", after, "--dry-run")
+		if !strings.Contains(string(said), waiting[node]) {
+			t.Errorf("a void on node %d does not name %s: %s", node, waiting[node], said)
+		}
+	}
+}

@@ -39,11 +39,16 @@ func (s *server) previewVoid(j *job, params *voidParams) (none client.Falls, _ e
 	if err != nil {
 		return none, err
 	}
+	strays, err := s.findStrays(j, &search)
+	if err != nil {
+		return none, err
+	}
 	unsearched := s.unsearchedHomes(j, &search) // first, so that whatever comes meanwhile is found
 	found, err := search.run(j)
 	if err != nil {
 		return none, err
 	}
+	s.addStrays(&found, &search, strays)
 	shown := client.Misdated{Uncovered: found.Uncovered, UncoveredIDs: idStrings(found.UncoveredIDs), Doubts: unsearched}
 	for _, doubt := range found.Doubts {
 		shown.Doubts = append(shown.Doubts, doubts[doubt])

@@ -4,12 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallowreach.example/echomem/claim"
 	"tallowreach.example/echomem/internal/identity"
 	"tallowreach.example/echomem/internal/mesh/coverage"
 	"tallowreach.example/echomem/internal/mesh/health"
+	"tallowreach.example/echomem/internal/query"
 )
 
 // A void's search reads this node's store. That it finds nothing means something only if the store has all that the agent
@@ -63,6 +68,56 @@ func (s *server) awaitAcknowledged(ctx context.Context, n identity.Node) bool {
 
 // searchPool gives errWaitsThere if another node has a pending claim of the agent that no void covers, this one included.
 func (s *server) searchPool(ctx context.Context, node string, search *voidSearch) error {
+	return s.eachLeftInPool(ctx, node, search, func(stray) error { return errWaitsThere })
+}
+
+// A stray is a pending claim of the agent in another node's pool. node signed it.
+type stray struct {
+	identity.NamedClaim
+	node string
+}
+
+// mostPoolReads is how many pools findStrays reads at once.
+const mostPoolReads = 16
+
+// findStrays returns those that this node lacks, since a restore may put a pending claim in any pool. It passes over a node that
+// does not answer, so that a dead machine which never signed for the agent fails no void.
+func (s *server) findStrays(ctx context.Context, search *voidSearch) (map[claim.ID]stray, error) {
+	var adding sync.Mutex
+	strays, states := map[claim.ID]stray{}, s.Mesh.Health()
+	add := func(c stray) error {
+		if _, err := s.Queries.Claim(c.ID); err != nil {
+			adding.Lock()
+			defer adding.Unlock()
+			strays[c.ID] = c
+		}
+		return nil
+	}
+	var readers errgroup.Group
+	readers.SetLimit(mostPoolReads)
+	for _, n := range s.Registry.View().Permanent() {
+		if n.Name != s.Node && states[n.Name].State != health.Silent {
+			readers.Go(func() error {
+				_ = s.eachLeftInPool(ctx, n.Name, search, add)
+				return ctx.Err()
+			})
+		}
+	}
+	err := readers.Wait()
+	return strays, err
+}
+
+// addStrays treats them as a search does this node's own pending claims.
+func (s *server) addStrays(found *query.Misdated, search *voidSearch, strays map[claim.ID]stray) {
+	for _, c := range found.Named {
+		delete(strays, c.ID) // it has come meanwhile
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(strays), claim.ID.Compare) {
+		found.AddPending(strays[id].NamedClaim, len(search.spans) > 0, strays[id].node == s.Node)
+	}
+}
+
+func (s *server) eachLeftInPool(ctx context.Context, node string, search *voidSearch, fn func(stray) error) error {
 	var process uint64
 	for from, more := uint32(0), true; more; more = from != 0 {
 		page, err := s.Mesh.ReadPool(ctx, node, from)
@@ -72,8 +127,12 @@ func (s *server) searchPool(ctx context.Context, node string, search *voidSearch
 			return errors.New("it has restarted")
 		}
 		view := s.Registry.View()
-		if slices.ContainsFunc(page.Blocks, func(b claim.Block) bool { return search.leaves(view, b) }) {
-			return errWaitsThere
+		for _, b := range page.Blocks {
+			if c, left := search.leaves(view, b); left {
+				if err := fn(c); err != nil {
+					return err
+				}
+			}
 		}
 		from, process = page.Next, page.Process
 	}
@@ -81,15 +140,16 @@ func (s *server) searchPool(ctx context.Context, node string, search *voidSearch
 }
 
 // leaves reports whether a block is the agent's, and would stand if the void did not name it.
-func (v *voidSearch) leaves(view *identity.View, b claim.Block) bool {
+func (v *voidSearch) leaves(view *identity.View, b claim.Block) (stray, bool) {
 	c, id, err := claim.DecodeInPlace(b.Payload)
 	if err != nil || c.Kind == claim.Relay {
-		return false
+		return stray{}, false
 	}
 	signer, _ := view.Signer(c.Enrolment)
 	if signer.Origin != v.agent || signer.RevokedAt != 0 {
-		return false
+		return stray{}, false
 	}
 	covers := func(void identity.Void) bool { return void.Covers(c.At) || slices.Contains(void.Named(), id) }
-	return !slices.ContainsFunc(v.spans, covers) && !slices.ContainsFunc(signer.Voids, covers)
+	left := !slices.ContainsFunc(v.spans, covers) && !slices.ContainsFunc(signer.Voids, covers)
+	return stray{identity.NamedClaim{ID: id, At: c.At}, signer.Node}, left
 }
