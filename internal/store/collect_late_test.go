@@ -256,3 +256,17 @@ func TestAGroupIsNotJudgedAgainForEachLinkThatDoesNotHold(t *testing.T) {
 		t.Errorf("a marking took %d KiB with a hundred such links, and %d with one", many>>10, one>>10)
 	}
 }
+
+func TestRepeatsTakeOnlyASmallShareOfATotal(t *testing.T) {
+	for total, dropped := range map[uint64]uint64{0: 0, 600: 18, 1 << 20: 0} {
+		w := newWorld(t, 1, 4)
+		for range 20 {
+			w.observe(0, "flaky")
+		}
+		s, sweep := w.open(disktest.New()), sweepTo(w.now(), 2)
+		sweep.Policy.Total = total
+		w.observe(0, "flaky")
+		ingest(t, s, w.claims...)
+		w.equal(fmt.Sprint("what goes under a total of ", total), collect(t, s, sweep).Dropped, dropped)
+	}
+}

@@ -12,7 +12,7 @@ and [four more bugs](../bugs/9510-9700b-11308-11314-11315-a-cut-thinned-sighting
 | Keep all sightings that stand, unless over 128 plain ones are old | Chosen. It ends the family for all but floods, which are thinned as before. |
 
 The 128 was not tuned. It must be far below the smallest total or disk that a flood could fill, and above what an agent that reports one bug by hand will reach.
-It counts only old claims, on which all nodes agree.
+Under a small total it is [less](../bugs/13350-repeats-of-several-findings-filled-a-total.md). It counts only old claims, on which all nodes agree.
 
 **Cost.** A finding that stays keeps up to 128 more old sightings. Findings that reach `--keep-count` stayed whole already, and so did every claim with a run.
 A model measured a prototype that kept all steps on the journal's lifelike generator: a first cut dropped 10 to 11% fewer claims. The chosen rule keeps less than that, and was not measured.

@@ -16,11 +16,16 @@ type Step struct {
 
 // mostPlain returns how many old plain sightings a finding can have, and keep them all. Any of them may be the one that a later resolve
 // leaves open. But more are one agent's flood, which would fill a disk or push confirmed findings out of a total.
+// Many findings may be repeated at once, so each gets only a small share of a total.
 func (r Rules) mostPlain() int {
-	if r.Former {
+	const least, most, share = 4, 128, 1024
+	switch {
+	case r.Former:
 		return 0
+	case r.Total == 0:
+		return most
 	}
-	return 128
+	return int(min(max(r.Total/share, least), most))
 }
 
 // isPlain reports whether a step is an observation with nothing that tells it from its origin's others, but its date and its evidence.
