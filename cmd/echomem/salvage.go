@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +45,11 @@ func (s *session) salvage(dir, data string) (err error) {
 	defer func() { err = errors.Join(err, stopped.Close()) }()
 	var read store.Report
 	survivor := backup.Survivor{Name: stopped.Name(), Records: stopped.Records(), Each: func(far uint64, fn func(claim.ID, claim.Block) error) (err error) {
-		read, err = stopped.Salvage(s.ctx, far, fn)
+		mayHold := func(id claim.FindingID) bool {
+			_, err := s.node.FindingNumbers(s.ctx, id.String())
+			return client.StatusCode(err) != http.StatusNotFound
+		}
+		read, err = stopped.Salvage(s.ctx, store.FarHorizon{Clock: far, MayHold: mayHold}, fn)
 		return err
 	}}
 	r, err := backup.Salvage(s.ctx, s.node.With(client.RetryFor(client.DefaultRetryFor)), survivor, func(id, cause string) { s.note("%s: %s", id, cause) })
@@ -56,7 +61,7 @@ func (s *session) salvage(dir, data string) (err error) {
 		s.print("Salvaged %s from %s: %d were new to the node, and %d wait for a parent.", terminal.Plural(r.Accepted+r.Pending, "claim"), survivor.Name, r.New, r.Pending)
 	})
 	if read.Lapsed > 0 {
-		s.note("left out %s of findings from before the lab's far horizon, which it would drop; to send them, first end or raise its total",
+		s.note("left out %s of findings from before the lab's far horizon, which it no longer has; to send them, first end or raise its total",
 			terminal.Plural(int64(read.Lapsed), "claim"))
 	}
 	if r.LeftPolicy {

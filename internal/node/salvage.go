@@ -44,7 +44,7 @@ func (s *Stopped) Name() string { return s.folder.key.Name() }
 func (s *Stopped) Records() [][]byte { return s.folder.registry.View().Records() }
 
 // Salvage is that of package store.
-func (s *Stopped) Salvage(ctx context.Context, far uint64, fn func(claim.ID, claim.Block) error) (store.Report, error) {
+func (s *Stopped) Salvage(ctx context.Context, far store.FarHorizon, fn func(claim.ID, claim.Block) error) (store.Report, error) {
 	return store.Salvage(ctx, s.options, far, fn)
 }
 

@@ -11,9 +11,16 @@ import (
 	"tallowreach.example/echomem/internal/store/tally"
 )
 
+// FarHorizon is that of the lab which a salvage is for. The zero value is none.
+type FarHorizon struct {
+	Clock uint64
+	// MayHold reports whether the lab may still have a finding. It then has its resolves too, and may keep its far witnesses.
+	MayHold func(claim.FindingID) bool
+}
+
 // lapsedFindings works out which findings a lab's far horizon has passed whole. A lab may have dropped a later resolve of any of them,
 // so to give it their sightings would reopen a fixed bug. A finding is not one of them if it has a later claim or a retraction,
-// or if a claim of another that is not, or a pending one, rests on it.
+// if it is a link, if the lab may hold it, or if a claim of another that is not, or a pending one, rests on it.
 type lapsedFindings struct {
 	index tally.Index
 	// claims has those before the horizon that nothing has needed so far.
@@ -24,11 +31,11 @@ type lapsedFindings struct {
 }
 
 // lapsedBefore returns the seqs of the claims of such findings.
-func (s *Store) lapsedBefore(ctx context.Context, far uint64) (*seqset.Set, error) {
+func (s *Store) lapsedBefore(ctx context.Context, far FarHorizon) (*seqset.Set, error) {
 	l := new(lapsedFindings)
 	return &l.claims, s.Read(func(p tally.Pinned) error {
 		l.index = tally.Read(p)
-		err := p.Ledger.Scan(nil, binary.BigEndian.AppendUint64(nil, far), func(_ []byte, seq uint64) bool {
+		err := p.Ledger.Scan(nil, binary.BigEndian.AppendUint64(nil, far.Clock), func(_ []byte, seq uint64) bool {
 			l.claims.Add(seq)
 			return true
 		})
@@ -42,11 +49,35 @@ func (s *Store) lapsedBefore(ctx context.Context, far uint64) (*seqset.Set, erro
 			return true
 		})
 		err = cmp.Or(err, s.eachOrphan(func(w *pool.Waiting) error { return l.needParentsOf(p, &w.Claim) }))
-		for len(l.due) > 0 && err == nil {
-			err = cmp.Or(l.work(), ctx.Err())
+		if err = cmp.Or(err, l.finish(ctx)); err == nil {
+			err = l.askLab(ctx, p, far)
 		}
-		return err
+		return cmp.Or(err, l.finish(ctx))
 	})
+}
+
+// askLab goes over the findings that nothing here needs.
+func (l *lapsedFindings) askLab(ctx context.Context, p tally.Pinned, far FarHorizon) (err error) {
+	var asked seqset.Set
+	reader := p.Ledger.Reader()
+	listErr := l.index.EachRowIn(&l.claims, func(r *tally.Row) bool {
+		if !r.Kind.States() || !asked.Add(r.Finding) {
+			return true
+		}
+		h, loadErr := reader.Load(r.Seq)
+		if err = cmp.Or(loadErr, ctx.Err()); err == nil && (h.SameAs != "" || far.MayHold(h.Finding())) {
+			l.need(r.Finding)
+		}
+		return err == nil
+	})
+	return cmp.Or(err, listErr)
+}
+
+func (l *lapsedFindings) finish(ctx context.Context) (err error) {
+	for len(l.due) > 0 && err == nil {
+		err = cmp.Or(l.work(), ctx.Err())
+	}
+	return err
 }
 
 func (l *lapsedFindings) need(finding uint64) {

@@ -18,10 +18,10 @@ const salvagePool = 1 << 60
 // If the lab has a far horizon, it leaves out the lapsedFindings, and counts their claims as Lapsed.
 //
 // Only a replay of the log gets past damage. So it first reads everything by the index, and does without that if it meets any.
-func Salvage(ctx context.Context, o Options, far uint64, fn func(claim.ID, claim.Block) error) (Report, error) {
+func Salvage(ctx context.Context, o Options, far FarHorizon, fn func(claim.ID, claim.Block) error) (Report, error) {
 	o.HasPeers = func() bool { return true } // which passes over a bad sector
 	o.PendingBytes, o.PendingBytesPerAgent = salvagePool, salvagePool
-	_, damage := salvage(ctx, o, false, far, func(claim.ID, claim.Block) error { return nil })
+	_, damage := salvage(ctx, o, false, FarHorizon{far.Clock, func(claim.FindingID) bool { return true }}, func(claim.ID, claim.Block) error { return nil })
 	if damage != nil && !needsRebuild(damage) {
 		return Report{}, damage
 	}
@@ -29,7 +29,7 @@ func Salvage(ctx context.Context, o Options, far uint64, fn func(claim.ID, claim
 }
 
 // salvage is one reading of the store. With rebuild, it makes the index again from the log.
-func salvage(ctx context.Context, o Options, rebuild bool, far uint64, fn func(claim.ID, claim.Block) error) (report Report, err error) {
+func salvage(ctx context.Context, o Options, rebuild bool, far FarHorizon, fn func(claim.ID, claim.Block) error) (report Report, err error) {
 	overlay := disk.NewOverlay(cmp.Or(o.FS, disk.OS))
 	defer func() { err = errors.Join(err, overlay.Close()) }()
 	o.FS, o.Abort = overlay, ctx.Done()
@@ -53,7 +53,7 @@ func salvage(ctx context.Context, o Options, rebuild bool, far uint64, fn func(c
 	}
 	report.Lapsed = lapsed.Len()
 	unlessLapsed := func(id claim.ID, b claim.Block) error {
-		if id.Clock() < far {
+		if id.Clock() < far.Clock {
 			if among, err := s.isAmong(lapsed, &id); among || err != nil {
 				return err
 			}

@@ -27,7 +27,7 @@ func TestSalvageGetsPastABadBitOrSectorInAnyOneFile(t *testing.T) {
 	salvages := func(t *testing.T, fs disk.FS, mostLost int) {
 		o, sent := w.asNode(fs), map[claim.ID]int{}
 		o.PendingBytes = 8 << 10 // too little for the chain
-		report, err := Salvage(t.Context(), o, 0, func(id claim.ID, _ claim.Block) error { sent[id]++; return nil })
+		report, err := Salvage(t.Context(), o, FarHorizon{}, func(id claim.ID, _ claim.Block) error { sent[id]++; return nil })
 		must(t, err)
 		lost := len(slices.DeleteFunc(slices.Clone(claims), func(m *made) bool { return sent[m.id] == 1 }))
 		if lost > mostLost {
@@ -63,6 +63,9 @@ func TestSalvageLeavesOutTheFindingsThatTheFarHorizonHasPassed(t *testing.T) {
 	w.retract(0, w.observe(0, "retracted"))
 	w.resolve(1, w.observe(1, "beneath"))
 	between, awaited := w.derive(0, "between", w.observe(0, "beneath")), w.observe(0, "awaited")
+	w.link(0, "one", "another")
+	seenAgain := w.observe(0, "seen again in the lab").Finding()
+	mayHold := func(id claim.FindingID) bool { return id == seenAgain }
 	far := w.now()
 	w.observe(1, "live")
 	w.derive(0, "young", between)
@@ -72,7 +75,7 @@ func TestSalvageLeavesOutTheFindingsThatTheFarHorizonHasPassed(t *testing.T) {
 	ingest(t, s, held...)
 	must(t, s.Close())
 	sent := map[claim.ID]bool{}
-	report, err := Salvage(t.Context(), w.asNode(fs), far, func(id claim.ID, _ claim.Block) error { sent[id] = true; return nil })
+	report, err := Salvage(t.Context(), w.asNode(fs), FarHorizon{far, mayHold}, func(id claim.ID, _ claim.Block) error { sent[id] = true; return nil })
 	w.equal("how many were left out", []any{report.Lapsed, err}, []any{uint64(len(lapsed)), nil})
 	for _, m := range held {
 		w.equal("whether a claim about "+m.Subject+" was sent", sent[m.id], !slices.Contains(lapsed, m))
