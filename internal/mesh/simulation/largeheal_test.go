@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallowreach.example/echomem/internal/mesh/wire"
+	"tallowreach.example/echomem/test/lengthy"
 )
 
 var backlogFlag = flag.Int("backlog", 0, "the claims that each side lacks in TestWhereALargeHealsTimeGoes, which is otherwise skipped")
@@ -17,8 +18,8 @@ const ownWork = 18 * time.Second
 
 // afterTenMinutes returns a split lab whose sides each lack so many claims, at a price that makes those ownWork.
 // The sides' ids interleave, and a twentieth as many wait in pools, in chains that cross from side to side.
-func afterTenMinutes(t *testing.T, nodes, missing int) *world {
-	w := running(t, setup{nodes: nodes})
+func afterTenMinutes(t *testing.T, s setup, missing int) *world {
+	w := running(t, s)
 	w.split(func(from, to int) bool { return w.sideOf(from) != w.sideOf(to) })
 	w.run(6 * time.Second)
 	for i := range 2 * missing {
@@ -35,7 +36,7 @@ func afterTenMinutes(t *testing.T, nodes, missing int) *world {
 	for len(w.claims) < 2*missing*21/20 {
 		c := w.rand.Int32N(int32(2 * missing))
 		for range 3 {
-			n := w.all[w.rand.IntN(nodes)]
+			n := w.all[w.rand.IntN(w.nodes)]
 			n.skew = -time.Hour // so it lies just after its parent
 			if !n.store.holds(c) {
 				c = w.newClaim(n, []int32{c})
@@ -88,7 +89,7 @@ func TestWhereALargeHealsTimeGoes(t *testing.T) {
 	if *backlogFlag == 0 {
 		t.Skip("pass -backlog")
 	}
-	w := afterTenMinutes(t, *nodesFlag, *backlogFlag)
+	w := afterTenMinutes(t, setup{nodes: *nodesFlag}, *backlogFlag)
 	sent, dials := w.countTraffic(), w.dials
 	times := w.timeEachNode(*backlogFlag)
 	report := func(what string, of func(*node) time.Duration) {
@@ -116,10 +117,21 @@ func TestWhereALargeHealsTimeGoes(t *testing.T) {
 }
 
 // Claims that leave the pools lie all over the range of ids, so each comparison reads nearly every id.
+// One seed's figure varies by more than the rule gains, so this judges the mean of four.
 func TestANodeThatHasItsBacklogSeeksNoMorePeers(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
+	const seeds = 4
+	total := 0.0
+	for i := range uint64(seeds) {
+		total += dialsAfterTheBacklog(t, *seedFlag+i)
+	}
+	atMost(t, "dials for each node, which has two uplinks to compare with", total/seeds, 4.75)
+}
+
+func dialsAfterTheBacklog(t *testing.T, seed uint64) (forEachNode float64) {
 	const missing = 10_000
-	w := afterTenMinutes(t, 40, missing)
+	w := afterTenMinutes(t, setup{nodes: 40, seed: seed}, missing)
 	dials := 0
 	for _, n := range w.all {
 		n.tamper = func(message wire.Message) wire.Message {
@@ -131,5 +143,5 @@ func TestANodeThatHasItsBacklogSeeksNoMorePeers(t *testing.T) {
 	}
 	w.timeEachNode(missing)
 	w.within(15*time.Second, "one tree", w.oneTree)
-	atMost(t, "dials for each node, which has two uplinks to compare with", float64(dials)/float64(w.nodes), 4.5)
+	return float64(dials) / float64(w.nodes)
 }

@@ -12,7 +12,7 @@ func TestANodeThatHasHadAPartOfABacklogGoesOnAtOnce(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	const missing, late = 300_000, 2500 * time.Millisecond
-	w := afterTenMinutes(t, 12, missing)
+	w := afterTenMinutes(t, setup{nodes: 12}, missing)
 	w.rate = 0
 	w.split(func(from, to int) bool { return w.sideOf(from) != w.sideOf(to) && (from%6 == 5 || to%6 == 5) })
 	w.run(late)
@@ -37,7 +37,7 @@ func TestANodeThatHasHadAPartOfABacklogGoesOnAtOnce(t *testing.T) {
 func TestAHealGivesWayOnlyToALabThatPublishes(t *testing.T) {
 	t.Parallel()
 	for rate, givesWay := range map[int]bool{0: false, 20: false, 200: true} {
-		w := afterTenMinutes(t, 8, 10_000)
+		w := afterTenMinutes(t, setup{nodes: 8}, 10_000)
 		w.rate = rate
 		w.heal()
 		halfway := map[*node]bool{}
