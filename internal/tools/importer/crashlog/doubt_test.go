@@ -231,12 +231,14 @@ func TestAnIndirectLeakIsImportedOrNamed(t *testing.T) {
 	}
 	const start, end = "==7==ERROR: LeakSanitizer: detected memory leaks\n", "SUMMARY: AddressSanitizer: 16 byte(s) leaked in 2 allocation(s).\n"
 	direct, cycle, item := leak("Direct", "list", "load", "main"), leak("Indirect", "link", "main"), leak("Indirect", "item", "load", "main")
-	alone, _ := mustRead(t, start+cycle+end)
-	log, got := mustRead(t, start+direct+item+cycle+item+end)
-	if !slices.Equal(got, []string{"memory-leak a.c list < load < main", "memory-leak a.c link < main"}) || log.Faults[1].Runs[0] != alone.Faults[0].Runs[0] {
-		t.Errorf("got %q, and want the cycle as it is alone", got)
+	if _, got := mustRead(t, start+cycle+end); !slices.Equal(got, []string{"memory-leak a.c link < main"}) {
+		t.Errorf("a cycle alone gave %q", got)
 	}
-	if len(log.Warnings) != 1 || !strings.Contains(log.Warnings[0], "indirect leak") {
+	log, got := mustRead(t, start+direct+item+cycle+item+end)
+	if !slices.Equal(got, []string{"memory-leak a.c list < load < main"}) {
+		t.Errorf("got %q, though the direct leak may hold both others", got)
+	}
+	if len(log.Warnings) != 2 || !strings.Contains(log.Warnings[0], "indirect leak") {
 		t.Errorf("it warned %q", log.Warnings)
 	}
 }

@@ -64,8 +64,8 @@ type report struct {
 	// goroutines has all of them, if the report hangs or is labelled.
 	goroutines goroutines
 	signal     signalSite
-	// direct has the direct leaks of a leak's list.
-	direct *directLeaks
+	// afterDirect says that a direct leak came before this one in its list.
+	afterDirect bool
 	// thrown is the C++ exception that led to an abort.
 	thrown exception
 	// quoted has the stack in a Go panic's message, if that lacks its first line.
