@@ -67,7 +67,7 @@ func (r *report) takeQuoted(line string, cache *frameCache) {
 
 // faultsStacks returns the stacks that show where the fault began.
 func (r *report) faultsStacks(by naming) []stack {
-	if stuck := r.goroutines.ofProgram(); r.hangsFor(by) && len(stuck) > 0 {
+	if stuck := r.goroutines.ofProgram(r.laterKind == deadlocked); r.hangsFor(by) && len(stuck) > 0 {
 		return stuck
 	}
 	if q := r.quoted; q != nil && q.err == nil && len(q.first()) > 1 {

@@ -86,6 +86,8 @@ func TestADeadlockInABubbleIsNamedByItsGoroutines(t *testing.T) {
 	const former = "panic mill_test.go mill.TestPipe"
 	wantNames(t, blocked+test+stuck("mill.flush"), "deadlock cache.go mill.flush / mill_test.go mill.TestPipe", former)
 	wantNames(t, remain+test+stuck("mill.next"), "deadlock cache.go mill.next / mill_test.go mill.TestPipe", former)
+	outside := "\ngoroutine 6 [chan receive]:\n" + goFrames("mill.TestTitle /w/mill_test.go")
+	wantNames(t, blocked+test+outside+stuck("mill.flush"), "deadlock cache.go mill.flush / mill_test.go mill.TestPipe", former)
 	wantRun(t, blocked+test+stuck("mill.flush"), "86464d8769f3")
 }
 

@@ -2,6 +2,7 @@ package crashlog
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -46,20 +47,25 @@ func (g *goroutines) start(line string, heading []string) {
 		return
 	}
 	if len(g.all) > 0 {
-		functions := hashOf(g.last().first())
+		functions := hashOf(g.last().first()) + strconv.FormatBool(g.last().inBubble)
 		if g.stacks[functions] {
 			g.all = g.all[:len(g.all)-1]
 		}
 		g.stacks[functions] = true
 	}
 	next := &report{syntax: goSyntax, labelled: isLabelled(line), margin: len(strings.Fields(strings.TrimSuffix(line, heading[0])))}
+	next.inBubble = strings.Contains(heading[0], "synctest bubble")
 	next.startStack("goroutine " + heading[1])
 	g.all, g.numbers[heading[1]], g.idle = append(g.all, next), true, 0
 }
 
 // ofProgram returns the stacks that have a frame of the program's, unlike those of the test runner or of an idle server.
-func (g *goroutines) ofProgram() (stacks []stack) {
-	for _, one := range g.all {
+// A bubble's deadlock has only the first goroutine, which is its test, and those in a bubble.
+func (g *goroutines) ofProgram(ofBubble bool) (stacks []stack) {
+	for i, one := range g.all {
+		if ofBubble && i > 0 && !one.inBubble {
+			continue
+		}
 		if own, _ := runNaming.ownFrames(one.first(), ""); slices.ContainsFunc(own, outsideGo) {
 			stacks = append(stacks, one.stacks[0])
 		}

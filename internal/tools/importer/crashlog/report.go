@@ -101,6 +101,7 @@ type report struct {
 	recovered   bool  // Go's heading says that another panic follows
 	hangs       bool  // in Go, it is a deadlock or a time-out, in which the first goroutine may only wait for others
 	labelled    bool  // in Go, the first goroutine has a profiler's labels
+	inBubble    bool  // in Go, the goroutine is in a bubble of testing/synctest
 	aftermath   bool  // in Rust, its message says that an earlier panic could not unwind
 	relay       relay // in Rust, whether it only passes on another thread's panic
 }
