@@ -24,6 +24,7 @@ const (
 	stackOverflow = "stack-overflow"
 	deadlocked    = "deadlock"
 	timedOut      = "timeout"
+	usedAfterFree = "heap-use-after-free"
 	outOfMemory   = "out-of-memory"
 )
 

@@ -28,6 +28,9 @@ var memoryTitle = pattern.Lazy(`(?:freed|(?:previously )?allocated) by thread T[
 	`|Uninitialized value was (?:stored to memory|created(?: by a heap (?:de)?allocation| by an allocation of '\w+')?)` +
 	`|Location is heap block of size [0-9]+`)
 
+// previousWrite is ThreadSanitizer's title for the free, in a use after free.
+const previousWrite = "Previous write"
+
 func (h *memoryHistory) take(raw []byte) {
 	h.ended = h.ended || len(h.text)+len(raw) > maxHistoryBytes || bytes.Contains(raw, []byte("SUMMARY:"))
 	if !h.ended {
@@ -36,7 +39,7 @@ func (h *memoryHistory) take(raw []byte) {
 }
 
 // stacks ends each where that of a thread's creation starts, or at a frame that is out of order, which is another's.
-func (h *memoryHistory) stacks(cache *frameCache) (stacks []stack) {
+func (h *memoryHistory) stacks(kind string, cache *frameCache) (stacks []stack) {
 	var open *stack
 	for raw := range bytes.Lines(h.text) {
 		line := plain(raw)
@@ -49,8 +52,14 @@ func (h *memoryHistory) stacks(cache *frameCache) (stacks []stack) {
 		case memoryTitle().MatchString(line) && len(stacks) < maxHistoryStacks:
 			stacks = append(stacks, stack{title: memoryTitle().FindString(line)})
 			open = &stacks[len(stacks)-1]
+		case kind == usedAfterFree && len(stacks) == 0 && strings.Contains(line, previousWrite+" of size "):
+			stacks = append(stacks, stack{title: previousWrite})
+			open = &stacks[0]
 		case strings.Contains(line, " created "):
 			open = nil
+			if len(stacks) > 0 {
+				stacks[len(stacks)-1].whole = true
+			}
 		}
 	}
 	return stacks
@@ -61,6 +70,9 @@ func (h *memoryHistory) stacks(cache *frameCache) (stacks []stack) {
 func (by naming) history(stacks []stack, top []frame) string {
 	for _, s := range stacks {
 		act, _, found := strings.Cut(strings.TrimPrefix(s.title, "previously "), " by thread ")
+		if s.title == previousWrite {
+			act, found = "freed", by.after(release060)
+		}
 		own, _ := by.ownFrames(s.frames, "")
 		if !found || len(own) == 0 {
 			continue
@@ -83,15 +95,15 @@ func (by naming) history(stacks []stack, top []frame) string {
 
 // lostFreeing reports a misuse of freed memory whose log ends, or is mixed with another, before it has said who freed that.
 func (r *report) lostFreeing() bool {
-	ofFreed := r.kind == "heap-use-after-free" || r.kind == "double-free"
+	ofFreed := r.kind == usedAfterFree || r.kind == "double-free"
 	if !ofFreed || r.memory.ended {
 		return false
 	}
-	at := slices.IndexFunc(r.history, func(s stack) bool { return strings.HasPrefix(s.title, "freed ") })
+	at := slices.IndexFunc(r.history, func(s stack) bool { return strings.HasPrefix(s.title, "freed ") || s.title == previousWrite })
 	if at < 0 {
 		return true
 	}
-	return at == len(r.history)-1 && !(naming{}).settled(r.history[at].frames)
+	return at == len(r.history)-1 && !r.history[at].whole && !(naming{}).settled(r.history[at].frames)
 }
 
 // withoutStartUp leaves out the frames beneath the program's outermost own one, such as a fuzzer's loop and the C library's start.

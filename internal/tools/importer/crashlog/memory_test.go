@@ -41,3 +41,23 @@ previously allocated by thread T0
 		t.Error("a copy without the later stacks would not be sent to the whole log's finding, under its run")
 	}
 }
+
+func TestThreadSanitizersPreviousWriteIsTheFree(t *testing.T) {
+	const former = "heap-use-after-free row.c at < main"
+	for _, freer := range []string{"reset", "drop_name"} {
+		text := `WARNING: ThreadSanitizer: heap-use-after-free (pid=7)
+  Read of size 1 at 0x7b0400000001 by main thread:
+    #0 at /w/row.c:5 (png+0x11e1)
+    #1 main /w/row.c:6 (png+0x1271)
+
+  Previous write of size 8 at 0x7b0400000000 by thread T1:
+    #0 free ../../../../src/libsanitizer/tsan/tsan_interceptors_posix.cpp:706 (libtsan.so.2+0x47e82)
+    #1 ` + freer + ` /w/tab.c:2 (png+0x12c1)
+
+  Thread T1 (tid=9, finished) created by main thread at:
+`
+		for _, summary := range []string{"", "SUMMARY: ThreadSanitizer: heap-use-after-free /w/row.c:5 in at\n"} {
+			wantNames(t, text+summary, former+", freed in tab.c "+freer, former)
+		}
+	}
+}

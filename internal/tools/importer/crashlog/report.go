@@ -110,6 +110,7 @@ type report struct {
 type stack struct {
 	title  string // such as "Previous write of size 4 at 0x10 by thread T1"
 	frames []frame
+	whole  bool // in a history, a later part of the report has come
 }
 
 // twoSided reports a fault of several threads, which either may be the first to meet.
