@@ -114,9 +114,35 @@ func TestACrashBeneathCgoIsNamedByItsAddress(t *testing.T) {
 			t.Errorf("as older releases of Go print it, got %q", got)
 		}
 	}
-	if _, got := mustRead(t, "SIGABRT: abort\nPC=0x7f10 m=0 sigcode=0"+said+stack); got[0] != "refused: "+errAbortInC.Error() {
-		t.Errorf("an abort gave %q", got)
-	}
 	inGo := anyPanic + "[signal SIGSEGV: segmentation violation code=0x1 addr=0x4 pc=0x47e2a1]\n" + running + goFrames(goMain)
 	wantNames(t, inGo, "panic main.go main.main", "")
+}
+
+func TestWhichRunsBeneathCgoMeet(t *testing.T) {
+	const stack = "\nsignal arrived during cgo execution\n\ngoroutine 1 [syscall]:\n"
+	const first, second = "0x7f31a2c4e10b", "0x7f9be017310b" // one instruction, in two runs
+	fault := func(pc, address string) string {
+		return "SIGSEGV: segmentation violation\nPC=" + pc + " m=0 sigcode=1 addr=" + address
+	}
+	abort := func(pc, said string) string { return said + "\nSIGABRT: abort\nPC=" + pc + " m=0 sigcode=0" }
+	failed := func(place string) string { return "png: " + place + ": read: Assertion `n > 0' failed." }
+	for _, c := range []struct {
+		one, other string
+		meet       bool
+	}{
+		{fault(first, "0x4"), fault(second, "0x4"), true},
+		{fault(first, "0x4"), fault("0x7f9be0173120", "0x4"), false},
+		{fault(first, "0x8"), fault(second, "0x18"), false},
+		{fault(first, "0x0"), fault(second, "0x0"), false},
+		{abort(first, failed("/a/row.c:4")), abort(second, failed("/b/row.c:4")), true},
+		{abort(first, failed("row.c:4")), abort(first, failed("row.c:9")), false},
+		{abort(first, failed("malloc.c:2617")), abort(second, failed("malloc.c:2617")), false},
+		{abort(first, "free(): invalid pointer"), abort(second, "free(): invalid pointer"), false},
+	} {
+		_, one := mustRead(t, c.one+stack+goFrames(goMain))
+		_, other := mustRead(t, c.other+stack+goFrames(goMain))
+		if strings.HasPrefix(one[0], "refused") || (one[0] == other[0]) != c.meet {
+			t.Errorf("%q and %q gave %q and %q", c.one, c.other, one, other)
+		}
+	}
 }

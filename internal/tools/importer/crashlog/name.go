@@ -59,9 +59,7 @@ func (r *report) name(by naming) (n name, err error) {
 	kind, history := r.exactKind(), ""
 	if by.after(release060) {
 		kind = cmp.Or(r.laterKind, kind)
-		if n.inC, err = r.frameInC(); err != nil {
-			return n, err
-		}
+		n.inC = r.frameInC()
 	}
 	var sides []string
 	for _, s := range r.stacksFor(by) {
