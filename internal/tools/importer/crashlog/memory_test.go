@@ -43,7 +43,7 @@ previously allocated by thread T0
 }
 
 func TestThreadSanitizersPreviousWriteIsTheFree(t *testing.T) {
-	const former = "heap-use-after-free row.c at < main"
+	const former = "heap-use-after-free READ row.c at < main"
 	for _, freer := range []string{"reset", "drop_name"} {
 		text := `WARNING: ThreadSanitizer: heap-use-after-free (pid=7)
   Read of size 1 at 0x7b0400000001 by main thread:
