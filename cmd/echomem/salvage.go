@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,8 @@ func newSalvageCommand() *cobra.Command {
 		Long: "Send the records and claims in a stopped node's folder, pending ones included, to a node\n" +
 			"under the same authority key. Use it for a machine that has survived a lost lab, or that\n" +
 			"was retired or revoked before it could hand over. The node verifies all of it, the folder\n" +
-			"is not changed, and salvaging twice changes nothing. The lab keeps its own policy of expiry.",
+			"is not changed, and salvaging twice changes nothing. The lab keeps its own policy of expiry,\n" +
+			"unless the folder has a later one that keeps all that it does, and more.",
 		Example:           "  echomem salvage /var/lib/echomem",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeFiles,
@@ -44,7 +46,11 @@ func (s *session) salvage(dir, data string) (err error) {
 	defer func() { err = errors.Join(err, stopped.Close()) }()
 	var read store.Report
 	survivor := backup.Survivor{Name: stopped.Name(), Records: stopped.Records(), Each: func(far uint64, fn func(claim.ID, claim.Block) error) (err error) {
-		read, err = stopped.Salvage(s.ctx, far, fn)
+		mayHold := func(id claim.FindingID) bool {
+			_, err := s.node.FindingNumbers(s.ctx, id.String())
+			return client.StatusCode(err) != http.StatusNotFound
+		}
+		read, err = stopped.Salvage(s.ctx, store.FarHorizon{Clock: far, MayHold: mayHold}, fn)
 		return err
 	}}
 	r, err := backup.Salvage(s.ctx, s.node.With(client.RetryFor(client.DefaultRetryFor)), survivor, func(id, cause string) { s.note("%s: %s", id, cause) })
@@ -56,7 +62,7 @@ func (s *session) salvage(dir, data string) (err error) {
 		s.print("Salvaged %s from %s: %d were new to the node, and %d wait for a parent.", terminal.Plural(r.Accepted+r.Pending, "claim"), survivor.Name, r.New, r.Pending)
 	})
 	if read.Lapsed > 0 {
-		s.note("left out %s of findings from before the lab's far horizon, which it would drop; to send them, first end or raise its total",
+		s.note("left out %s of findings from before the lab's far horizon, which it no longer has; to send them, first end or raise its total",
 			terminal.Plural(int64(read.Lapsed), "claim"))
 	}
 	if r.LeftPolicy {
@@ -67,6 +73,8 @@ func (s *session) salvage(dir, data string) (err error) {
 	}
 	if err == nil && r.Refused+int64(len(read.Problems)) > 0 {
 		return fmt.Errorf("%s may not be wholly salvaged, so keep it: %d refused, and %s of damage", dir, r.Refused, terminal.Plural(len(read.Problems), "sign"))
+	} else if err == nil && r.LeftLooser {
+		return fmt.Errorf("the policy in %s is later than this lab's, and keeps some claims that the lab's drops; set the right one with `echomem retain`, and salvage again", dir)
 	}
 	return err
 }
