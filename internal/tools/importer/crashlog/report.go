@@ -64,8 +64,8 @@ type report struct {
 	// goroutines has all of them, if the report hangs or is labelled.
 	goroutines goroutines
 	signal     signalSite
-	// direct has the direct leaks of a leak's list.
-	direct *directLeaks
+	// afterDirect says that a direct leak came before this one in its list.
+	afterDirect bool
 	// thrown is the C++ exception that led to an abort.
 	thrown exception
 	// quoted has the stack in a Go panic's message, if that lacks its first line.
@@ -101,6 +101,7 @@ type report struct {
 	recovered   bool  // Go's heading says that another panic follows
 	hangs       bool  // in Go, it is a deadlock or a time-out, in which the first goroutine may only wait for others
 	labelled    bool  // in Go, the first goroutine has a profiler's labels
+	inBubble    bool  // in Go, the goroutine is in a bubble of testing/synctest
 	aftermath   bool  // in Rust, its message says that an earlier panic could not unwind
 	relay       relay // in Rust, whether it only passes on another thread's panic
 }
@@ -109,6 +110,7 @@ type report struct {
 type stack struct {
 	title  string // such as "Previous write of size 4 at 0x10 by thread T1"
 	frames []frame
+	whole  bool // in a history, a later part of the report has come
 }
 
 // twoSided reports a fault of several threads, which either may be the first to meet.
