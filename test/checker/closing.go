@@ -86,7 +86,20 @@ func (r closer) mayClose(f *finding, root *claim, late span) bool {
 	case root.request.Run == "":
 		return r.signing.mayHold(root)
 	}
-	return slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
+	heldARun := slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
+	return heldARun || r.mayListForItsGroup(late)
+}
+
+// mayListForItsGroup reports whether the resolve can have listed a run's date, within some bounds, for a finding that was joined
+// with its own. A later conclusion brings that time into the resolve's finding, though that had no run when it was signed.
+func (r closer) mayListForItsGroup(late span) bool {
+	isWithin := func(root *claim) bool {
+		return root.request.Run != "" && late.least <= int(root.at) && int(root.at) <= late.most
+	}
+	gives := func(c *claim) bool { return c.states() && r.signing.mayHold(c) && slices.ContainsFunc(c.roots, isWithin) }
+	return slices.ContainsFunc(r.signing.members(r.finding, r.signing.mayJoin), func(member *finding) bool {
+		return slices.ContainsFunc(member.claims, gives)
+	})
 }
 
 // mayListLateRun reports whether c is a run of older code, with a date after the fix that is within some bounds. The resolve
