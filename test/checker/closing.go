@@ -80,25 +80,31 @@ func (r closer) mayClose(f *finding, root *claim, late span) bool {
 	case !r.mayList:
 		return false
 	case !before && !r.movable:
-		return root.request.Run != "" && slices.ContainsFunc(f.claims, func(c *claim) bool { return r.mayListLateRun(c, late) })
+		isLateRun := func(c *claim) bool { return r.mayListLateRun(c, late) }
+		return root.request.Run != "" && (slices.ContainsFunc(f.claims, isLateRun) || slices.ContainsFunc(asOne(r.group()).claims, isLateRun))
 	case !r.movable && mayGoByBuild(f, root):
 		return true
 	case root.request.Run == "":
 		return r.signing.mayHold(root)
 	}
 	heldARun := slices.ContainsFunc(f.claims, func(c *claim) bool { return len(c.runs) > 0 && r.signing.mayHold(c) })
-	return heldARun || r.mayListForItsGroup(late)
+	return heldARun || slices.ContainsFunc(r.group(), func(member *finding) bool { return r.mayListRunIn(member, late) })
 }
 
-// mayListForItsGroup reports whether the resolve can have listed a run's date, within some bounds, for a finding that was joined
-// with its own. A later conclusion brings that time into the resolve's finding, though that had no run when it was signed.
-func (r closer) mayListForItsGroup(late span) bool {
-	isWithin := func(root *claim) bool {
-		return root.request.Run != "" && late.least <= int(root.at) && int(root.at) <= late.most
+// group returns the resolve's finding, and those that can have been joined with it when it was signed. It lists dates for them all,
+// and a later conclusion can bring such a time into a finding that had no run then.
+func (r closer) group() []*finding { return r.signing.members(r.finding, r.signing.mayJoin) }
+
+// mayListRunIn reports whether the resolve can have listed, for a finding, the date or the time of a root with a run, within some bounds.
+func (r closer) mayListRunIn(f *finding, late span) bool {
+	s := r.signing.standing(f)
+	acts, d := r.signing.actsOf(f), r.signing.datesOf(f, s)
+	byDate := func(root *claim) bool { return root.request.Run != "" && late.has(int(root.at)) }
+	byTime := func(root *claim) bool {
+		return root.request.Run != "" && slices.ContainsFunc(d.boundsOf(root, acts), late.meets)
 	}
-	gives := func(c *claim) bool { return c.states() && r.signing.mayHold(c) && slices.ContainsFunc(c.roots, isWithin) }
-	return slices.ContainsFunc(r.signing.members(r.finding, r.signing.mayJoin), func(member *finding) bool {
-		return slices.ContainsFunc(member.claims, gives)
+	return slices.ContainsFunc(f.claims, func(c *claim) bool {
+		return r.signing.mayHold(c) && (slices.ContainsFunc(c.roots, byDate) || slices.ContainsFunc(s.grounds[c].may, byTime))
 	})
 }
 
