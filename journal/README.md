@@ -64,6 +64,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 
 - [A drop is final](design/a-drop-is-final.md)
 - [A drop waits for a run from after its seal](design/a-drop-waits-for-a-run.md)
+- [A finding that stays keeps its sightings](design/a-finding-keeps-its-steps.md)
 - [A policy from a stale node](design/a-policy-from-a-stale-node.md)
 - [A store that levels off](design/a-store-that-levels-off.md)
 - [Age is lived time](design/age-is-lived-time.md)
@@ -82,6 +83,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Taking old claims back](design/taking-old-claims-back.md) (superseded)
 - [Taking room back](design/taking-room-back.md) (superseded)
 - [Three long seeds on too few cores](design/three-starved-seeds.md)
+- [Waiting for any absent node: a third try](design/waiting-for-any-absent-node.md)
 - [Telling a watch that a finding has expired](design/watching-across-a-drop.md)
 - [What each drop rests on](design/what-each-drop-rests-on.md)
 - [What holds a number down stays](design/what-holds-a-number-down-stays.md)
@@ -209,6 +211,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [Smaller rules of the mesh and the store](design/smaller-rules-of-the-mesh-and-store.md)
 - [Splitting second copies by their jobs](design/splitting-copies.md)
 - [What breaks next: 10,000 nodes](design/ten-thousand-nodes.md)
+- [The heal of a lab that is short of CPU](design/the-heal-of-a-starved-lab.md)
 - [The pace of waves](design/the-pace-of-waves.md)
 - [The size of the window](design/the-size-of-the-window.md)
 - [Waves on a tree, or announce-then-pull on a mesh](design/tree-or-mesh.md) (superseded)
@@ -346,6 +349,7 @@ and [the known issues](../docs/known-issues.md) list the bugs that are open.
 - [A first try whose code was lost](measurements/a-first-try-whose-code-was-lost.md)
 - [Failures on the way to level 4](measurements/failures-on-the-way-to-level-4.md)
 - [CI's failures on the way to level 5](measurements/failures-on-the-way-to-level-5.md)
+- [CI's failures on the way to level 6](measurements/failures-on-the-way-to-level-6.md)
 - [Fuzzing the decoders](measurements/fuzzing-the-decoders.md)
 - [The simulation on fresh seeds](measurements/the-simulation-on-fresh-seeds.md)
 - [The simulation, traced](measurements/the-simulation-traced.md)

@@ -9,8 +9,14 @@ A model sorted the older entries into areas, by their words and titles.
 
 ### Backups and exports
 
+- [11315b. A restore reopens a resolved bug if a cut had thinned its more than 128 old plain sightings before the resolve](bugs/11315b-a-restore-reopens-a-resolved-flood.md)
+- [12211b. If both holders of a 201 are cut off and crash within about 7 s of it, and the lab makes a cut meanwhile, it can expire before any backup has it](bugs/12211b-201s-whose-holders-crash-at-once-expire-in-no-backup.md)
+- [13302b. After a restore, `void --after` exits with 0 and leaves a pending claim that later counts, if the nodes that now hold it are down](bugs/13302b-a-void-misses-restored-pending-claims-whose-holders-are-down.md)
 - [K38. A drop ends an export or a paged list](bugs/K38-a-drop-ends-an-export-or-a-list.md)
 - [3059. A restore ends a curator in silence](bugs/3059-a-restore-ends-a-curator.md)
+- [13253. A restore reopens a resolved bug that a cut thinned before feature level 6](bugs/13253-a-restore-reopens-a-bug-that-a-cut-thinned-before-finalize.md)
+- [13500. Under a total, `salvage` makes an expired fixed bug confirmed and open, also after a further cut, if one agent has seen it again; 0.6.0 does the same](bugs/13500-a-salvage-reopens-an-expired-bug-that-was-seen-again.md)
+- [13501. Under a total, an interrupted `salvage` that is run again waits 3 s for each far finding while the lab refuses reads, and then reopens fixed bugs; 0.6.0 takes 1 s in all](bugs/13501-a-salvage-that-is-run-again-takes-3-s-for-each-far-finding.md)
 
 ### Clocks
 
@@ -18,31 +24,52 @@ A model sorted the older entries into areas, by their words and titles.
 
 ### Counting
 
+- [11416b. If an MCP host loses the answer to `resolve` after it was sent, the model's retry is a second resolve, which closes a regression that came between](bugs/11416b-a-resolve-whose-answer-the-host-lost-closes-a-regression.md)
+- [11901b. Without `--joined`, `findings --open` still lists a member of a joined bug that was resolved through another member](bugs/11901b-the-open-list-has-a-member-of-a-resolved-bug.md)
+- [8653b. A resolve hides a regression that an agent's clock dates before the finding's latest 32,768 sightings, or a conclusion whose new root has the very date of an old one](bugs/8653b-a-resolve-goes-by-dates-where-it-has-no-names.md)
+- [9601b. A log that is imported again under both another method and another `--run` raises `open_methods`, so `--min-methods 2` can page for one tool](bugs/9601b-one-log-under-another-run-gives-two-open-methods.md)
 - [K47b. A refilled node refuses an overtaken retry](bugs/K47b-a-refilled-node-refuses-an-overtaken-retry.md)
 - [730. A late retry on a node that was refilling made a second claim](bugs/730-late-retry-during-a-refill.md)
 - [864. An item that had followed a refused one got a second id](bugs/864-batch-item-followed-a-refused-one.md)
 - [4924. Conclusions are slower to evaluate](bugs/4924-conclusions-are-slower-to-evaluate.md)
 - [5880. A pending retraction in another finding refuses a retry](bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md)
+- [11405. MCP's echo guard refuses the agent that ran the tool, if another agent's copy of its log came first](bugs/11405-a-copy-makes-the-guard-refuse-the-agent-that-ran-the-tool.md)
 
 ### Expiry
 
+- [11314b. A node that missed the cut which thinned a finding with over 128 old plain sightings reopens that bug on its return, if it was resolved meanwhile](bugs/11314b-a-returning-node-reopens-a-resolved-flood.md)
+- [13201b. Once an agent's voided resolve has expired, its new resolve with a fix from that time gets 410, and another agent must make it](bugs/13201b-an-expired-void-refuses-a-new-resolve.md)
+- [9510b. Once a cut has thinned a finding with over 128 old plain sightings, a resolve from a node that was cut off can hide a regression that it never held](bugs/9510b-a-late-resolve-closes-what-a-thinned-flood-kept-open.md)
+- [9700c. Once a cut has thinned a finding with over 128 old plain sightings, retracting a mistaken resolve may not reopen the bug](bugs/9700c-a-thinned-flood-keeps-a-retracted-resolve-in-force.md)
 - [K32. A cut during a burst stops reads](bugs/K32-a-cut-during-a-burst-stops-reads.md)
 - [005. A node stayed a cut behind](bugs/005-a-node-that-stayed-behind.md)
+- [145. A split lost both witnesses](bugs/145-split-lost-both-witnesses.md)
 - [509. With a policy, 160 nodes do not agree within 60 s of a heal](bugs/509-heal-while-collecting.md)
 - [1030. No policy bounded the store](bugs/1030-no-policy-bounds-the-store.md)
 - [1540. A chain of summaries from new machines escaped reach](bugs/1540-a-new-machine-escapes-reach.md)
 - [1771: Frequent voids held up every drop](bugs/1771-frequent-voids-held-up-every-drop.md)
-- [9700. A cut hid a regression](bugs/9700-a-cut-hid-a-regression.md)
+- [11314. Under a total, a node that missed a drop, or a restore, can bring back sightings from before the far horizon, and so reopen a resolved bug](bugs/11314-a-node-that-missed-a-drop-reopens-a-resolved-bug.md)
+- [12207. After any loosening of a policy with a total, a retired or ephemeral node that starts again reopens a fixed, expired bug, and it stays open](bugs/12207-a-looser-policy-lets-a-retired-node-reopen-a-fixed-bug.md)
+- [13451. Once `retain --all` has taken the horizon back, repeating a voided `resolve --at` that a total dropped gets a new id and closes the bug again; 0.6.0 refused the first](bugs/13451-a-looser-policy-lets-a-voided-resolve-be-made-again.md)
 
 ### Importing
 
+- [11615b. With `--no-messages`, `next` rates a SARIF result by its rule's name and not its score, so a low one can come first](bugs/11615b-with-no-messages-a-low-result-is-critical-by-its-rules-name.md)
+- [12100b. If the node is away, a piped import of JSON Lines saves only the lines in hand, and those that wait in the pipe are lost](bugs/12100b-a-piped-stream-saves-only-the-lines-in-hand.md)
+- [12103c. In a statically linked Go program, different bugs beneath one cgo call confirm each other if both fault in `memcpy`](bugs/12103c-faults-in-a-static-memcpy-beneath-cgo-confirm-each-other.md)
+- [12104b. An import leaves out a leaked cycle if its log has an unrelated direct leak too, with a warning, so its second witness is not counted](bugs/12104b-a-direct-leak-hides-a-cycle-that-shares-a-caller.md)
+- [12119b. Different overflows with one reader confirm each other, with no warning, if their logs end before they say who allocated the memory](bugs/12119b-overflows-that-are-cut-before-the-allocation-confirm-each-other.md)
+- [13402b. Two runs of one null-pointer crash in a shared library beneath cgo become two findings, so the second witness is not counted](bugs/13402b-a-null-write-in-a-shared-library-beneath-cgo-never-meets-itself.md)
+- [13403b. Two runs of one abort beneath cgo become two findings unless it is a failed assert, so the second witness is not counted](bugs/13403b-an-abort-beneath-cgo-never-meets-itself.md)
 - [8600 to 8605. Finds in the import's new rules](bugs/8600-finds-in-the-imports-new-rules.md)
 - [9601. What a test of methods, artifacts and `similar` found](bugs/9601-finds-in-methods-artifacts-and-similar.md)
+- [13154. Importing the file in which an interrupted pipe's crashes were saved reopens a bug that was resolved meanwhile](bugs/13154-a-saved-pipe-reopens-a-bug-that-was-fixed-meanwhile.md)
 
 ### Running a lab
 
 - [1302. A killed node of 1a5a7f9 that is upgraded at a new address is not covered](bugs/1302-killed-release-at-a-new-address.md)
 - [3459. A change of permanent machines strands every ephemeral bundle](bugs/3459-a-change-of-permanent-machines-strands-every-ephemeral-bundle.md)
+- [11109. Passed lists are refused while counts fall](bugs/11109-passed-lists-were-refused-while-counts-fell.md)
 
 ### Tests
 
@@ -55,12 +82,23 @@ A model sorted the older entries into areas, by their words and titles.
 
 ### The API, clients and the page
 
+- [11006b. A request that is retried while its wiped node passes calls, and the first attempt's other holder is down, can get a second id that does not stand](bugs/11006b-a-retry-through-a-guest-gets-a-second-id.md)
+- [11117b. Once the peers that showed a finding through a rebuilding node have been down for a minute, an observation whose only evidence is that finding's id counts as a witness](bugs/11117b-an-echo-counts-once-the-peer-that-showed-it-is-a-minute-dead.md)
+- [11600b. If two agents attach the same new file at once to a store that writes in place, and the later upload breaks off, the confirmed file is torn](bugs/11600b-two-first-uploads-at-once-tear-the-file.md)
+- [11604b. If every caller gives up within 30 s, a new node goes on passing publishes to a peer whose disk hangs, and none is taken](bugs/11604b-impatient-callers-never-move-a-new-node-off-a-hung-disk.md)
+- [11903b. MCP's `explain` does not say that a witness of a joined bug has changed its verdict under another member's subject](bugs/11903b-mcps-explain-hides-a-joined-witnesss-changed-verdict.md)
+- [12113b. If its node is slow on two calls in a row, MCP's guard passes evidence that was recalled from beneath a derivation, so an echo counts](bugs/12113b-a-node-that-is-slow-twice-lets-an-echo-past-mcps-guard.md)
+- [13053b. If an agent's clock is fast, a request that it retries while its wiped node passes calls can get a second id, and undo its retraction](bugs/13053b-a-fast-agents-retry-after-a-wipe-undoes-a-retraction.md)
 - [K30. A batch has no time limit](bugs/K30-a-batch-has-no-time-limit.md)
 - [914. A password was published after a masked word](bugs/914-password-after-a-masked-word.md)
 - [4733. A waiter that has left delays a finding](bugs/4733-a-waiter-that-left-delays-a-finding.md)
+- [11004. Naming the rack as `host` throttles a heal past 60 s](bugs/11004-naming-the-rack-as-host-throttles-a-heal.md)
+- [13450. After a lost disk, a late retry from an agent whose clock is 2 minutes fast still undoes its retraction, at a stand-in and at home; so it does in 0.6.0](bugs/13450-a-fast-agents-retry-undoes-a-retraction-after-a-lost-disk.md)
 
 ### The mesh
 
+- [1022b. A lab that was founded with `--one-site`, and moves machines to a second site with no zone, gives 201s that are lost with that site](bugs/1022b-a-lab-of-one-site-moves-machines-with-no-zone.md)
+- [9801c. A rebuilding node gives 404 for its own 201 if the other holder was wiped and started with `--assume-ready`](bugs/9801c-a-holder-that-is-assumed-ready-lets-a-rebuild-deny-its-201.md)
 - [K34. Killing a tenth of a lab delays the rest (open)](bugs/K34-killing-a-tenth-delays-the-rest.md)
 - [K35. Reads do not always go on in an even split (open)](bugs/K35-a-machine-that-reboots-in-an-even-split-refuses-reads.md)
 - [K36. Replacing a crowded fleet refuses reads (open)](bugs/K36-replacing-a-crowded-fleet-refuses-reads.md)
@@ -76,6 +114,10 @@ A model sorted the older entries into areas, by their words and titles.
 - [3102. The heal after a restart feeds itself](bugs/3102-the-heal-after-a-restart-feeds-itself.md)
 - [4218. With one of two dead new machines give no 201](bugs/4218-with-one-of-two-dead-new-machines-give-no-201.md)
 - [8350. Slow jobs still make more pulls (open)](bugs/8350-slow-jobs-still-make-more-pulls.md)
+- [12002. If most nodes reach the first root only through another, a waiting chain that crosses nodes is released a link at a time and outlasts the 60 s on idle cores](bugs/12002-a-root-that-few-can-dial-keeps-a-waiting-chain-past-the-heal.md)
+- [13100. A machine that freezes with its clocks for under 5 s, as a split begins, makes other nodes claim more coverage than they have for that long](bugs/13100-a-short-freeze-keeps-its-links-and-makes-old-watermarks-young.md)
+- [13102. A wiped node whose clock is merely a minute fast stays out through a split that begins during its refill, so its half stops reading; 0.6.0 admits it](bugs/13102-a-fast-clock-keeps-a-refill-out-through-a-split.md)
+- [13452. A wiped node whose clock is 3 s slow stays out through a split that begins during its refill, so its half stops reading: 9 of 9 runs, against 4 of 10 in 0.6.0](bugs/13452-a-wiped-node-with-a-slow-clock-stays-out-through-a-split.md)
 
 ### The store
 
@@ -85,8 +127,11 @@ A model sorted the older entries into areas, by their words and titles.
 
 ### Watches and the pager
 
+- [11802b. A pager that is moved to the small side of a split pages again a bug that had fallen by its `--if`](bugs/11802b-a-moved-pager-undoes-a-fall-by-its-condition.md)
+- [12102b. If a killed pager's `--exec` runs on for over 5 minutes, it can deliver a rise after the next pager has delivered the fall](bugs/12102b-a-killed-pagers-command-outlasts-the-next-ones-wait.md)
+- [12109b. A stopped pager whose threshold needs over eight sightings can miss a fall and the regression after it](bugs/12109b-a-threshold-of-over-eight-misses-a-regression.md)
 - [1013: watches share their work, and readers give way](bugs/1013-watches-share-their-work.md)
-- [8501. `--from now` went by dates while its node was down](bugs/8501-from-now-went-by-dates.md)
+- [11415. `watch --from now` pages what the lab confirmed before its start, if its node was down then](bugs/11415-from-now-pages-what-was-confirmed-before-its-start-on-a-node-that-was-down.md)
 
 ## Closed
 
@@ -204,6 +249,8 @@ A model sorted the older entries into areas, by their words and titles.
 - [6024. Exports fail if the upgraded node was down for a restore](bugs/6024-exports-fail-if-the-upgraded-node-was-down-for-the-restore.md)
 - [6052. The noted claim that was given up stops exports](bugs/6052-the-noted-claim-that-was-given-up-stops-exports.md)
 - [6054. A restart just after a restore forgets a missing claim](bugs/6054-a-restart-just-after-a-restore-forgets-a-missing-claim.md)
+- [A stripped proof passes plain `verify` (the rest of 8551)](bugs/8551-a-stripped-proof-passes-plain-verify.md)
+- [11200 and 11216. One flipped bit ends every salvage](bugs/11200-one-flipped-bit-ends-every-salvage.md)
 
 ### Clocks
 
@@ -320,6 +367,15 @@ A model sorted the older entries into areas, by their words and titles.
 - [Resolves and voids across an upgrade, and equal dates](bugs/8650-resolves-across-an-upgrade-and-equal-dates.md)
 - [8700 to 8704. What a test of folded findings found](bugs/8700-what-a-test-of-folded-findings-found.md)
 - [Two attempts of a resolve made two claims](bugs/9500-two-attempts-of-a-resolve-made-two-claims.md)
+- [A resolve lists a sighting from after its fix (10920)](bugs/10920-a-resolve-lists-a-sighting-from-after-its-fix.md)
+- [A pending resolve that is retried across `finalize` is two resolves (11202, 10500)](bugs/11202-a-pending-resolve-retried-across-finalize.md)
+- [11213. Each root loaded its whole group](bugs/11213-each-root-loaded-its-whole-group.md)
+- [A pending resolve does not close even its parent (11302)](bugs/11302-a-pending-resolve-closes-nothing.md)
+- [11307. Each claim of a large finding read all its resolves](bugs/11307-each-claim-of-a-large-finding-read-its-resolves.md)
+- [A resolve in a batch closes the wrong sightings (11311, 11312, and the rest of 9500)](bugs/11311-a-resolve-in-a-batch-closes-the-wrong-sightings.md)
+- [11705. `compare` calls a log independent of its own copy](bugs/11705-compare-calls-a-log-independent-of-its-copy.md)
+- [11850. Conclusions cost the square of their roots](bugs/11850-conclusions-cost-the-square-of-their-roots.md)
+- [12200, 12201, 12202, 12204 and 13302: `void` exited 0 and left claims](bugs/12200-void-exited-0-and-left-claims.md)
 
 ### Expiry
 
@@ -334,7 +390,6 @@ A model sorted the older entries into areas, by their words and titles.
 - [108. Under a policy, `drain` lost an old pending claim](bugs/108-old-pending-claim-lost-in-a-drain.md)
 - [143. A second `retain` reset the first one's flags](bugs/143-second-retain-reset-the-first.md)
 - [144. A typo in `retain` deleted for good](bugs/144-a-typo-in-retain.md)
-- [145. A split lost both witnesses](bugs/145-split-lost-both-witnesses.md)
 - [146: An orphan that came just before a drop lost its parent](bugs/146-orphan-before-a-drop.md)
 - [147. A claim that got 202 was dropped, if the pool already had it as a copy](bugs/147-copy-published-again.md)
 - [150. The upgrade deleted what a loosened policy keeps](bugs/150-upgrade-pinned-a-loosened-horizon.md)
@@ -450,6 +505,27 @@ A model sorted the older entries into areas, by their words and titles.
 - [5991. A total takes a claim that stopped an import](bugs/5991-a-total-takes-the-claim-that-stops-an-import.md) (superseded)
 - [6021. Expired claims pass for lost after a wipe](bugs/6021-expired-claims-pass-for-lost-after-a-wipe.md)
 - [6053. The noted claim that expired passes for lost](bugs/6053-the-noted-claim-that-expired-passes-for-lost.md)
+- [9510, 9700b, 11308, 11314 and 11315. A cut thinned a kept finding's sightings](bugs/9510-9700b-11308-11314-11315-a-cut-thinned-sightings.md)
+- [9700. A cut hid a regression](bugs/9700-a-cut-hid-a-regression.md)
+- [9802. A keeper showed an expired claim as pending](bugs/9802-a-keeper-showed-an-expired-claim-as-pending.md)
+- [10200. A cut counted a large finding without its conclusions](bugs/10200-a-cut-counted-a-large-finding-without-its-conclusions.md)
+- [11104. A passed claim from a slow site expired seconds after its 201](bugs/11104-a-passed-claim-expired-young.md)
+- [11300 and 12401. An oversized group lost its links](bugs/11300-12401-an-oversized-group-lost-its-links.md)
+- [11301 and 11303. A cut chose the givers of evidence unlike reads](bugs/11301-11303-a-cut-chose-givers-unlike-reads.md)
+- [11304, 10301 and 11305. A version counted claims that had been dropped](bugs/11304-10301-11305-a-version-counted-dropped-claims.md)
+- [11306 and 11313. A keeper discarded the last copy of a conclusion](bugs/11306-11313-a-keeper-discarded-the-last-copy-of-a-conclusion.md)
+- [11309. A list by count went on across a total's drop](bugs/11309-a-list-by-count-went-on-across-a-drop.md)
+- [A fix older than the horizon cannot resolve its bug (11410, 13201)](bugs/11410-a-fix-older-than-the-horizon.md)
+- [A cut did not wait for the claims of nodes that had just returned](bugs/12000-a-cut-did-not-wait-for-those-who-had-returned.md)
+- [The `retain` of 0.5.0 ends the kept verdict (12205)](bugs/12205-an-older-retain-ends-the-kept-verdict.md)
+- [12206 and 13352. Salvage reopened a bug that had been fixed and had expired](bugs/12206-salvage-reopened-an-expired-bug.md)
+- [12211: a small side's 201s missed every backup](bugs/12211-a-small-sides-201s-missed-every-backup.md)
+- [12400 and 10300. A link that was retracted after the marking lost a confirmed bug](bugs/12400-10300-a-link-that-was-retracted-after-the-marking.md)
+- [12402. A drop gave a witness's evidence to one who had repeated it](bugs/12402-a-drop-gave-a-witnesss-evidence-to-another.md)
+- [A resolve's span under a total hid regressions (13200)](bugs/13200-a-span-under-a-total-hid-regressions.md)
+- [13250, 13251 and 13252. A finding that stayed kept too much](bugs/13250-13251-13252-a-finding-kept-too-much.md)
+- [13254. A cut judged a group again for each link that does not hold](bugs/13254-a-cut-judged-a-group-again-for-each-link.md)
+- [13350. Repeats of several findings filled a total](bugs/13350-repeats-of-several-findings-filled-a-total.md)
 
 ### Importing
 
@@ -613,6 +689,24 @@ A model sorted the older entries into areas, by their words and titles.
 - [5902. A line with `"line": null` resolved again](bugs/5902-a-line-with-a-null-line-resolved-again.md)
 - [5904. An import into a joined bug holds up every page](bugs/5904-an-import-into-a-joined-bug-holds-up-every-page.md)
 - [6051. A large import was dated late](bugs/6051-a-large-import-was-dated-late.md)
+- [One log gives two open methods (9601)](bugs/9601-one-log-gives-two-open-methods.md)
+- [11120 and 13153. A new machine imports a log that the lab has forgotten](bugs/11120-a-new-machine-imports-a-forgotten-log.md)
+- [11204, 11205, 11601 and 13156. The same line gets another run](bugs/11204-a-line-gets-another-run.md)
+- [A request is new again after a rekey (11206, 11207, 11208, 12114)](bugs/11206-a-request-is-new-again-after-a-rekey.md)
+- [11411 and 11418. An import says more than its flag](bugs/11411-a-copied-derivation-counts-for-its-importer.md)
+- [11407, 11409 and 11414. Nobody is told of an equal report](bugs/11414-nobody-is-told-of-an-equal-report.md)
+- [11602, 11618, 13405. Two of Go's crashes get the wrong kind](bugs/11602-a-deadlock-in-a-bubble.md)
+- [11603, 12105. A second Rust panic is dropped in silence](bugs/11603-a-second-rust-panic-is-dropped.md)
+- [11615, 11617. An import left out what rates its finding](bugs/11615-an-import-left-out-what-rates-it.md)
+- [11616, 12110. SARIF levels that were not read](bugs/11616-sarif-levels-that-were-not-read.md)
+- [11801. Many logs of one crash cost their square](bugs/11801-many-logs-of-one-crash-cost-their-square.md)
+- [12100, 13152 and 13154. An interrupt or a restart loses a piped log's crashes](bugs/12100-an-interrupt-loses-a-piped-logs-crashes.md)
+- [12101 and 12112. A second import puts a resolve out of place](bugs/12101-a-second-import-puts-a-resolve-out-of-place.md)
+- [12103, 13402, 13403. Crashes beneath one cgo call confirm each other](bugs/12103-crashes-beneath-cgo-confirm-each-other.md)
+- [12104, 13401. A direct leak hides an unrelated cycle](bugs/12104-a-direct-leak-hides-a-cycle.md)
+- [12106, 12108, 12115, 12116 and 13155. An import takes the wrong settings](bugs/12106-an-import-takes-the-wrong-settings.md)
+- [12117 and 12118. A true second run counts once, and nobody is told why](bugs/12117-a-bare-hash-passes-for-an-import.md)
+- [12119, 13404. A use after free whose log ends before the free](bugs/12119-a-log-that-ends-before-the-free.md)
 
 ### Running a lab
 
@@ -681,6 +775,20 @@ A model sorted the older entries into areas, by their words and titles.
 - [5531. The remedy for a lone node's key overwrites its settings](bugs/5531-a-lone-nodes-rekey-overwrites-its-settings.md)
 - [5930. A `finalize` that fails raises the lab later](bugs/5930-a-failed-finalize-raises-the-lab-later.md)
 - [5934. A stale copy of the bundle lets a new founding destroy enrolments](bugs/5934-a-stale-kept-file-loses-enrolments.md)
+- [8553: a restore put every pool into one](bugs/8553-a-restore-put-every-pool-into-one.md)
+- [11108, 11117, 11112, 11102, 11101, 11119, 11201, 13054. A takeover hid what a peer had shown or taken](bugs/11108-a-takeover-hid-what-a-peer-had-shown.md)
+- [11110, 11122. Passed publishes went by the wrong limits](bugs/11110-passed-publishes-and-the-guests-limits.md)
+- [11113, 9801, 11100, 13050. The wrong nodes passed calls](bugs/11113-which-nodes-pass-calls.md)
+- [11114, 11107, 11115, 11116, 11106, 11604, 13051. Passed calls took no account of the line](bugs/11114-passed-calls-and-the-line.md)
+- [11121. A passed reply's coverage was 6.5 s old](bugs/11121-a-passed-replys-coverage-had-lapsed.md)
+- [11203 and 11212. Two functions of `lab.sh` cannot finish](bugs/11203-two-functions-of-lab-sh-cannot-finish.md)
+- [11209. Nodes of 0.5.0 refuse plain `next` and `watch`](bugs/11209-nodes-of-0-5-0-refuse-plain-next-and-watch.md)
+- [11211 and 11215. `finalize` skips two checks](bugs/11211-finalize-skips-two-checks.md)
+- [11214. The `void` of 0.5.0 leaves what its dry run promised](bugs/11214-an-older-void-leaves-what-it-promised.md)
+- [11709. A refilled node calls all of history recent](bugs/11709-a-refilled-node-calls-all-of-history-recent.md)
+- [12203: a restart made a backup skip pending claims](bugs/12203-a-restart-made-a-backup-skip-pending-claims.md)
+- [12208: a restore ended its hold through a new disk](bugs/12208-a-restore-ended-its-hold-through-a-new-disk.md)
+- [12212 and 13301: salvage brought a stale policy](bugs/12212-salvage-brought-a-stale-policy.md)
 
 ### Tests
 
@@ -702,6 +810,10 @@ A model sorted the older entries into areas, by their words and titles.
 - [6202. A test of memory counted the making of a dictionary](bugs/6202-a-test-of-memory-counted-a-dictionary.md)
 - [8550 to 8554. What a test of backups, proofs and the floor found](bugs/8550-what-a-test-of-backups-and-proofs-found.md)
 - [The checker missed one time of an act](bugs/9501-the-checker-missed-one-time-of-an-act.md)
+- [12850. The audit took silence for the end of a watch](bugs/12850-the-audit-took-silence-for-the-end-of-a-watch.md)
+- [12851 and 12852. Two tests of the mesh failed when they were slow](bugs/12851-two-tests-of-the-mesh-failed-when-slow.md)
+- [12854. The second checker could not check level 5](bugs/12854-the-second-checker-could-not-check-level-5.md)
+- [The checker forgot the runs that a resolve lists for its group](bugs/12860-the-checker-forgot-a-groups-runs.md)
 
 ### The API, clients and the page
 
@@ -848,6 +960,24 @@ A model sorted the older entries into areas, by their words and titles.
 - [4696. A new client got no progress from an old node](bugs/4696-a-new-client-gets-no-progress-from-an-old-node.md)
 - [4697. The page marked a resolved joined bug as back](bugs/4697-the-page-marks-a-resolved-joined-bug-as-back.md)
 - [5400. A retry kept part of a reply that was cut](bugs/5400-a-retry-kept-part-of-a-cut-reply.md)
+- [A retry after a refill makes a second claim (11005, 11006, 13202)](bugs/11005-a-retry-after-a-refill-makes-a-second-claim.md)
+- [11103, 11105, 9801b, 13052, 13053. A passed request got a second id](bugs/11103-a-passed-request-got-a-second-id.md)
+- [11118, 11413 and 11416. MCP confuses a regression and a retry](bugs/11118-mcp-takes-a-regression-for-a-retry.md)
+- [One publish into a large finding holds up the others (11310)](bugs/11310-one-publish-into-a-large-finding-holds-up-the-others.md)
+- [11404, 11405, 11406, 13150 and 13157. The echo guard forgets copies and groups](bugs/11404-the-echo-guard-forgets-copies-and-groups.md)
+- [Secrets that the search missed (11419, 11111, N9)](bugs/11419-secrets-that-the-search-missed.md)
+- [11600, 11605, 11608, 11609, 11610, 11619, 11701 and 13151. A store of artifacts is taken on trust](bugs/11600-a-store-of-artifacts-is-taken-on-trust.md)
+- [11606, 11607 and 11620. One file's failure ends a fetch](bugs/11606-one-files-failure-ends-a-fetch.md)
+- [11611, 11710, 11613. `similar` misread frames and words](bugs/11611-similar-misread-frames-and-words.md)
+- [11700, 11612, 11614. `similar` asked or answered amiss](bugs/11700-similar-asked-and-answered-amiss.md)
+- [11702, 11703, 11704 and 11706. Commands pass over copies, and over what stays open](bugs/11702-resolve-succeeds-and-the-bug-stays-open.md)
+- [11708, 12111. `next` dealt the members of a joined bug one by one](bugs/11708-next-dealt-the-members-of-a-joined-bug.md)
+- [11900, 11901, 11903. A member was shown with a mix of its own facts and its bug's](bugs/11900-a-member-beside-its-bug.md)
+- [11902. The page shows withheld words as a reason](bugs/11902-the-page-shows-withheld-words-as-a-reason.md)
+- [11904, 11905. The page on a node that is catching up](bugs/11904-the-page-on-a-node-that-catches-up.md)
+- [11906, 11907, 11908, 11909. Four faults of a finding's page](bugs/11906-four-faults-of-a-findings-page.md)
+- [12107. A withdrawn claim rates its finding for good](bugs/12107-a-withdrawn-claim-rates-its-finding.md)
+- [12113. A slow read lets an echo past MCP's guard](bugs/12113-a-slow-read-lets-an-echo-past-the-guard.md)
 
 ### The mesh
 
@@ -911,6 +1041,7 @@ A model sorted the older entries into areas, by their words and titles.
 - [713. Large backlogs queue for turns on narrow lines](bugs/713-large-backlogs-queue-on-narrow-lines.md)
 - [862. One lost disk took a pending claim whose node was down as the horizon passed](bugs/862-old-pending-claim-of-a-node-that-is-down.md)
 - [913. A holder that returns can discard a pending claim's last copy](bugs/913-a-returning-holder-discards-the-last-copy.md)
+- [1022, the rest, and 13300: a lab that spread by its settings](bugs/1022-a-lab-that-spread-by-its-settings.md)
 - [1022. Without zones, a lost site takes its 201s](bugs/1022-without-zones-a-lost-site-takes-its-201s.md)
 - [1470. A change of zone put both copies of a 201 in one](bugs/1470-a-change-of-zone.md)
 - [1610. A holder was sent missing ancestors again and again](bugs/1610-ancestors-are-sent-again-and-again.md)
@@ -965,6 +1096,13 @@ A model sorted the older entries into areas, by their words and titles.
 - [7116. A new disk on a narrow line stored next to nothing for minutes](bugs/7116-a-new-disk-on-a-narrow-line-stores-nothing-for-minutes.md)
 - [8750. What the rules for sites and absent nodes missed](bugs/8750-what-the-rules-for-sites-and-absent-nodes-missed.md)
 - [8800 to 8803. What a test of late nodes found](bugs/8800-what-a-test-of-late-nodes-found.md)
+- [A refill that outlasted the start of a split never counted](bugs/9803-a-refill-that-outlasted-the-start-of-a-split.md)
+- [10850 and 12004. A peer whose clocks had frozen passed on its old watermarks as new](bugs/10850-a-frozen-peer-admitted-a-wiped-node.md)
+- [A large pool kept a waiting chain past the heal](bugs/11001-a-large-pool-kept-a-waiting-chain.md)
+- [A move onto the host of its second copies started no handover](bugs/12001-a-move-onto-the-holders-host.md)
+- [Publishes starved an audit on a distant link](bugs/12003-publishes-starved-an-audit-on-a-distant-link.md)
+- [Frequent starts kept pending claims at one copy](bugs/12005-frequent-starts-starved-the-audit.md)
+- [A keeper's new disk ended a refilled node's debt](bugs/12209-a-keepers-new-disk-paid-a-debt.md)
 
 ### The store
 
@@ -1023,6 +1161,8 @@ A model sorted the older entries into areas, by their words and titles.
 - [5401. A foreign event id could fit a gap in the log](bugs/5401-a-foreign-event-id-fitted-a-gap.md)
 - [6050. A bad sector stopped the whole import](bugs/6050-a-bad-sector-stopped-the-whole-import.md)
 - [7105. A stalled log froze a node, and a closed one killed it](bugs/7105-a-stalled-log-froze-a-node.md)
+- [11000 and N4. A failed flush passes for a reboot](bugs/11000-a-failed-flush-passes-for-a-reboot.md)
+- [11003. A refused note hides a later loss](bugs/11003-a-refused-note-hides-a-later-loss.md)
 
 ### Watches and the pager
 
@@ -1126,3 +1266,12 @@ A model sorted the older entries into areas, by their words and titles.
 - [6181. A joined pager never reported that a bug had expired](bugs/6181-a-joined-pager-misses-an-expiry.md)
 - [6182. A killed follower stops for a claim that it had printed](bugs/6182-a-killed-follower-stops-for-a-claim-that-it-printed.md)
 - [8500-8503. The new pager missed or repeated pages](bugs/8500-the-new-pager-missed-or-repeated-pages.md)
+- [8501. `--from now` went by dates while its node was down](bugs/8501-from-now-went-by-dates.md)
+- [11002. A power cut takes the times of arrival](bugs/11002-a-power-cut-takes-the-times-of-arrival.md)
+- [11402, 11420, 11802 and 11210. The pager's memory lost track](bugs/11402-the-pagers-memory-lost-track.md)
+- [11403. A second resolve hides a regression](bugs/11403-a-second-resolve-hides-a-regression.md)
+- [11408, 11800, 8501b, 10910, 11401, 11401b and 13000. `--from now` asked a node that could not know](bugs/11408-from-now-asked-a-node-that-could-not-know.md)
+- [11412, 11417 and 11400. Events did the pager's work, and reset its timer](bugs/11412-events-did-the-pagers-work.md)
+- [11707. One machine's verdicts page in spite of `--min-nodes 2`](bugs/11707-one-machines-verdicts-page.md)
+- [12102, 13001, 13002 and 13400. A killed pager's command delivers a rise after its fall](bugs/12102-a-killed-pagers-command-delivers-late.md)
+- [12109. A pager remembers only one busy agent](bugs/12109-a-pager-remembers-one-busy-agent.md)

@@ -8,13 +8,53 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 
 | Kind | Bug | What goes wrong | Case |
 | --- | --- | --- | --- |
-| Wrong answer | [8653b](../design/a-resolve-names-its-claims.md) | A resolve names its finding's latest 32,768 claims. It hides a regression that an agent's own clock dates among the older ones, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
-| Wrong answer | [8501b](../bugs/8501-from-now-went-by-dates.md) | A new `watch --from now` skips a bug that only backdated claims confirm before its node has filled an empty disk. | [8501b](../../test/open/8501b-a-pager-from-now-skips-backdated-news-on-an-empty-disk.py) |
-| Wrong answer | [9601](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | After a resolve, one log that is imported under two methods' names gives two open methods. | [9601](../../test/open/9601-one-log-gives-two-open-methods.py) |
-| Wrong answer | [9510](../design/expiry-by-cuts.md#a-review-of-remembered-counts) | By reading: after a drop has taken an old sighting, a late resolve from a node that never held it closes the finding, which that sighting would have kept open. | None |
-| Wrong answer | [9700b](../bugs/9700-a-cut-hid-a-regression.md) | By reading: a cut may drop an origin's middle sighting that only one resolve closes. If that resolve is then retracted, and another closes the first and the last, the bug does not reopen. | None |
-| Wrong answer | [9801](../design/passed-calls.md#what-a-test-found) | By reading: a rebuild misses its own 201 if the one other holder was wiped before it spread, and a caller that leaves just after a passed claim is signed can get a second id. | None |
-| Wrong answer | 9802 | A keeper that was cut off still gave 202 for expired claims 80 s after the heal, where the others gave 410: [2 runs of 10, and 7 of at most 18 on 0.5.0](../bugs/7001-a-waiting-chain-that-crosses-nodes-outlasts-the-heal.md). The cause is unknown. | None |
+| Loss | [145](../bugs/145-split-lost-both-witnesses.md) | While a tenth of the lab or less is cut off past the grace, the rest can drop a lone witness, so a bug that two agents saw counts 1. | [145](../../test/open/long/145-a-tenth-that-is-cut-off-loses-its-second-witness.py) |
+| Loss | [1022b](../bugs/1022b-a-lab-of-one-site-moves-machines-with-no-zone.md) | A lab that was founded with `--one-site`, and moves machines to a second site with no zone, gives 201s that are lost with that site. | [1022b](../../test/open/1022b-a-lab-of-one-site-moves-machines-with-no-zone.py) |
+| Loss | [11600b](../bugs/11600b-two-first-uploads-at-once-tear-the-file.md) | If two agents attach the same new file at once to a store that writes in place, and the later upload breaks off, the confirmed file is torn. | [11600b](../../test/open/11600b-two-first-uploads-at-once-tear-the-file.py) |
+| Loss | [12100b](../bugs/12100b-a-piped-stream-saves-only-the-lines-in-hand.md) | If the node is away, a piped import of JSON Lines saves only the lines in hand, and those that wait in the pipe are lost. | [12100b](../../test/open/12100b-a-piped-stream-saves-only-the-lines-in-hand.py) |
+| Loss | [12211b](../bugs/12211b-201s-whose-holders-crash-at-once-expire-in-no-backup.md) | If both holders of a 201 are cut off and crash within about 7 s of it, and the lab makes a cut meanwhile, it can expire before any backup has it. | [12211b](../../test/open/12211b-201s-whose-holders-crash-at-once-expire-in-no-backup.py) |
+| Wrong answer | [8653b](../bugs/8653b-a-resolve-goes-by-dates-where-it-has-no-names.md) | A resolve hides a regression that an agent's clock dates before the finding's latest 32,768 sightings, or a conclusion whose new root has the very date of an old one. | [8653b](../../test/open/8653b-a-resolve-goes-by-dates-where-it-has-no-names.py) |
+| Wrong answer | [9510b](../bugs/9510b-a-late-resolve-closes-what-a-thinned-flood-kept-open.md) | Once a cut has thinned a finding with over 128 old plain sightings, a resolve from a node that was cut off can hide a regression that it never held. | [9510b](../../test/open/9510b-a-late-resolve-closes-what-a-thinned-flood-kept-open.py) |
+| Wrong answer | [9601b](../bugs/9601b-one-log-under-another-run-gives-two-open-methods.md) | A log that is imported again under both another method and another `--run` raises `open_methods`, so `--min-methods 2` can page for one tool. | [9601b](../../test/open/9601b-one-log-under-another-run-gives-two-open-methods.py) |
+| Wrong answer | [9700c](../bugs/9700c-a-thinned-flood-keeps-a-retracted-resolve-in-force.md) | Once a cut has thinned a finding with over 128 old plain sightings, retracting a mistaken resolve may not reopen the bug. | [9700c](../../test/open/9700c-a-thinned-flood-keeps-a-retracted-resolve-in-force.py) |
+| Wrong answer | [9801c](../bugs/9801c-a-holder-that-is-assumed-ready-lets-a-rebuild-deny-its-201.md) | A rebuilding node gives 404 for its own 201 if the other holder was wiped and started with `--assume-ready`. | [9801c](../../test/open/9801c-a-holder-that-is-assumed-ready-lets-a-rebuild-deny-its-201.py) |
+| Wrong answer | [11006b](../bugs/11006b-a-retry-through-a-guest-gets-a-second-id.md) | A request that is retried while its wiped node passes calls, and the first attempt's other holder is down, can get a second id that does not stand. | [11006b](../../test/open/11006b-a-retry-through-a-guest-gets-a-second-id.py) |
+| Wrong answer | [11117b](../bugs/11117b-an-echo-counts-once-the-peer-that-showed-it-is-a-minute-dead.md) | Once the peers that showed a finding through a rebuilding node have been down for a minute, an observation whose only evidence is that finding's id counts as a witness. | [11117b](../../test/open/11117b-an-echo-counts-once-the-peer-that-showed-it-is-a-minute-dead.py) |
+| Wrong answer | [11314](../bugs/11314-a-node-that-missed-a-drop-reopens-a-resolved-bug.md) | Under a total, a node that missed a drop, or a restore, can bring back sightings from before the far horizon, and so reopen a resolved bug. | [11314](../../test/open/11314-a-node-that-missed-a-drop-reopens-a-resolved-bug.py) |
+| Wrong answer | [11314b](../bugs/11314b-a-returning-node-reopens-a-resolved-flood.md) | A node that missed the cut which thinned a finding with over 128 old plain sightings reopens that bug on its return, if it was resolved meanwhile. | [11314b](../../test/open/11314b-a-returning-node-reopens-a-resolved-flood.py) |
+| Wrong answer | [11315b](../bugs/11315b-a-restore-reopens-a-resolved-flood.md) | A restore reopens a resolved bug if a cut had thinned its more than 128 old plain sightings before the resolve. | [11315b](../../test/open/11315b-a-restore-reopens-a-resolved-flood.py) |
+| Wrong answer | [11405](../bugs/11405-a-copy-makes-the-guard-refuse-the-agent-that-ran-the-tool.md) | MCP's echo guard refuses the agent that ran the tool, if another agent's copy of its log came first. `report` with `mine` still counts. | [11405](../../test/open/11405-a-copy-makes-the-guard-refuse-the-agent-that-ran-the-tool.py) |
+| Wrong answer | [11415](../bugs/11415-from-now-pages-what-was-confirmed-before-its-start-on-a-node-that-was-down.md) | `watch --from now` pages what the lab confirmed before its start, if its node was down then. Such a page has `in_doubt`. | [11415](../../test/open/11415-from-now-pages-what-was-confirmed-before-its-start-on-a-node-that-was-down.py) |
+| Wrong answer | [11416b](../bugs/11416b-a-resolve-whose-answer-the-host-lost-closes-a-regression.md) | If an MCP host loses the answer to `resolve` after it was sent, the model's retry is a second resolve, which closes a regression that came between. | [11416b](../../test/open/11416b-a-resolve-whose-answer-the-host-lost-closes-a-regression.py) |
+| Wrong answer | [11615b](../bugs/11615b-with-no-messages-a-low-result-is-critical-by-its-rules-name.md) | With `--no-messages`, `next` rates a SARIF result by its rule's name and not its score, so a low one can come first. | [11615b](../../test/open/11615b-with-no-messages-a-low-result-is-critical-by-its-rules-name.py) |
+| Wrong answer | [11802b](../bugs/11802b-a-moved-pager-undoes-a-fall-by-its-condition.md) | A pager that is moved to the small side of a split pages again a bug that had fallen by its `--if`. | [11802b](../../test/open/11802b-a-moved-pager-undoes-a-fall-by-its-condition.py) |
+| Wrong answer | [11901b](../bugs/11901b-the-open-list-has-a-member-of-a-resolved-bug.md) | Without `--joined`, `findings --open` still lists a member of a joined bug that was resolved through another member. | [11901b](../../test/open/11901b-the-open-list-has-a-member-of-a-resolved-bug.py) |
+| Wrong answer | [11903b](../bugs/11903b-mcps-explain-hides-a-joined-witnesss-changed-verdict.md) | MCP's `explain` does not say that a witness of a joined bug has changed its verdict under another member's subject. | [11903b](../../test/open/11903b-mcps-explain-hides-a-joined-witnesss-changed-verdict.py) |
+| Wrong answer | [12102b](../bugs/12102b-a-killed-pagers-command-outlasts-the-next-ones-wait.md) | If a killed pager's `--exec` runs on for over 5 minutes, it can deliver a rise after the next pager has delivered the fall. | [12102b](../../test/open/long/12102b-a-killed-pagers-command-outlasts-the-next-ones-wait.py) |
+| Wrong answer | [12103c](../bugs/12103c-faults-in-a-static-memcpy-beneath-cgo-confirm-each-other.md) | In a statically linked Go program, different bugs beneath one cgo call confirm each other if both fault in `memcpy`. | [12103c](../../test/open/12103c-faults-in-a-static-memcpy-beneath-cgo-confirm-each-other.py) |
+| Wrong answer | [12104b](../bugs/12104b-a-direct-leak-hides-a-cycle-that-shares-a-caller.md) | An import leaves out a leaked cycle if its log has an unrelated direct leak too, with a warning, so its second witness is not counted. | [12104b](../../test/open/12104b-a-direct-leak-hides-a-cycle-that-shares-a-caller.py) |
+| Wrong answer | [12109b](../bugs/12109b-a-threshold-of-over-eight-misses-a-regression.md) | A stopped pager whose threshold needs over eight sightings can miss a fall and the regression after it. | [12109b](../../test/open/12109b-a-threshold-of-over-eight-misses-a-regression.py) |
+| Wrong answer | [12113b](../bugs/12113b-a-node-that-is-slow-twice-lets-an-echo-past-mcps-guard.md) | If its node is slow on two calls in a row, MCP's guard passes evidence that was recalled from beneath a derivation, so an echo counts. | [12113b](../../test/open/12113b-a-node-that-is-slow-twice-lets-an-echo-past-mcps-guard.py) |
+| Wrong answer | [12119b](../bugs/12119b-overflows-that-are-cut-before-the-allocation-confirm-each-other.md) | Different overflows with one reader confirm each other, with no warning, if their logs end before they say who allocated the memory. | [12119b](../../test/open/12119b-overflows-that-are-cut-before-the-allocation-confirm-each-other.py) |
+| Wrong answer | [12207](../bugs/12207-a-looser-policy-lets-a-retired-node-reopen-a-fixed-bug.md) | After any loosening of a policy with a total, a retired or ephemeral node that starts again reopens a fixed, expired bug, and it stays open. | [12207](../../test/open/12207-a-looser-policy-lets-a-retired-node-reopen-a-fixed-bug.py) |
+| Wrong answer | [13053b](../bugs/13053b-a-fast-agents-retry-after-a-wipe-undoes-a-retraction.md) | If an agent's clock is fast, a request that it retries while its wiped node passes calls can get a second id, and undo its retraction. | [13053b](../../test/open/13053b-a-fast-agents-retry-after-a-wipe-undoes-a-retraction.py) |
+| Wrong answer | [13100](../bugs/13100-a-short-freeze-keeps-its-links-and-makes-old-watermarks-young.md) | A machine that freezes with its clocks for under 5 s, as a split begins, makes other nodes claim more coverage than they have for that long. | [13100](../../test/open/13100-a-short-freeze-keeps-its-links-and-makes-old-watermarks-young.py) |
+| Wrong answer | [13154](../bugs/13154-a-saved-pipe-reopens-a-bug-that-was-fixed-meanwhile.md) | Importing the file in which an interrupted pipe's crashes were saved reopens a bug that was resolved meanwhile. | [13154](../../test/open/13154-a-saved-pipe-reopens-a-bug-that-was-fixed-meanwhile.py) |
+| Wrong answer | [13253](../bugs/13253-a-restore-reopens-a-bug-that-a-cut-thinned-before-finalize.md) | A restore reopens a resolved bug that a cut thinned before feature level 6. | [13253](../../test/open/13253-a-restore-reopens-a-bug-that-a-cut-thinned-before-finalize.py) |
+| Wrong answer | [13302b](../bugs/13302b-a-void-misses-restored-pending-claims-whose-holders-are-down.md) | After a restore, `void --after` exits with 0 and leaves a pending claim that later counts, if the nodes that now hold it are down. | [13302b](../../test/open/13302b-a-void-misses-restored-pending-claims-whose-holders-are-down.py) |
+| Wrong answer | [13402b](../bugs/13402b-a-null-write-in-a-shared-library-beneath-cgo-never-meets-itself.md) | Two runs of one null-pointer crash in a shared library beneath cgo become two findings, so the second witness is not counted. | [13402b](../../test/open/13402b-a-null-write-in-a-shared-library-beneath-cgo-never-meets-itself.py) |
+| Wrong answer | [13403b](../bugs/13403b-an-abort-beneath-cgo-never-meets-itself.md) | Two runs of one abort beneath cgo become two findings unless it is a failed assert, so the second witness is not counted. | [13403b](../../test/open/13403b-an-abort-beneath-cgo-never-meets-itself.py) |
+| Wrong answer | [13450](../bugs/13450-a-fast-agents-retry-undoes-a-retraction-after-a-lost-disk.md) | After a lost disk, a late retry from an agent whose clock is 2 minutes fast still undoes its retraction, at a stand-in and at home; so it does in 0.6.0. | [13450](../../test/open/13450-a-fast-agents-retry-undoes-a-retraction-after-a-lost-disk.py) |
+| Wrong answer | [13451](../bugs/13451-a-looser-policy-lets-a-voided-resolve-be-made-again.md) | Once `retain --all` has taken the horizon back, repeating a voided `resolve --at` that a total dropped gets a new id and closes the bug again; 0.6.0 refused the first. | [13451](../../test/open/13451-a-looser-policy-lets-a-voided-resolve-be-made-again.py) |
+| Wrong answer | [13500](../bugs/13500-a-salvage-reopens-an-expired-bug-that-was-seen-again.md) | Under a total, `salvage` makes an expired fixed bug confirmed and open, also after a further cut, if one agent has seen it again; 0.6.0 does the same. | [13500](../../test/open/13500-a-salvage-reopens-an-expired-bug-that-was-seen-again.py) |
+| Hang or refusal | [11004](../bugs/11004-naming-the-rack-as-host-throttles-a-heal.md) | Naming the rack as `host` throttles a heal past 60 s. | [11004](../../test/open/11004-naming-the-rack-as-host-throttles-a-heal.py) |
+| Hang or refusal | [11604b](../bugs/11604b-impatient-callers-never-move-a-new-node-off-a-hung-disk.md) | If every caller gives up within 30 s, a new node goes on passing publishes to a peer whose disk hangs, and none is taken. | [11604b](../../test/open/11604b-impatient-callers-never-move-a-new-node-off-a-hung-disk.py) |
+| Hang or refusal | [12002](../bugs/12002-a-root-that-few-can-dial-keeps-a-waiting-chain-past-the-heal.md) | If most nodes reach the first root only through another, a waiting chain that crosses nodes is released a link at a time and outlasts the 60 s on idle cores. | [12002](../../test/open/long/12002-a-root-that-few-can-dial-keeps-a-waiting-chain-past-the-heal.py) |
+| Hang or refusal | [13501](../bugs/13501-a-salvage-that-is-run-again-takes-3-s-for-each-far-finding.md) | Under a total, an interrupted `salvage` that is run again waits 3 s for each far finding while the lab refuses reads, and then reopens fixed bugs; 0.6.0 takes 1 s in all. A one-line fix is in the docstring. | [13501](../../test/open/13501-a-salvage-that-is-run-again-takes-3-s-for-each-far-finding.py) |
+| Hang or refusal | [11109](../bugs/11109-passed-lists-were-refused-while-counts-fell.md) | Passed lists are refused while counts fall. | [11109](../../test/open/11109-passed-lists-are-refused-while-counts-fall.py) |
+| Hang or refusal | [13102](../bugs/13102-a-fast-clock-keeps-a-refill-out-through-a-split.md) | A wiped node whose clock is merely a minute fast stays out through a split that begins during its refill, so its half stops reading; 0.6.0 admits it. | [13102](../../test/open/13102-a-fast-clock-keeps-a-refill-out-through-a-split.py) |
+| Hang or refusal | [13201b](../bugs/13201b-an-expired-void-refuses-a-new-resolve.md) | Once an agent's voided resolve has expired, its new resolve with a fix from that time gets 410, and another agent must make it. | [13201b](../../test/open/13201b-an-expired-void-refuses-a-new-resolve.py) |
+| Hang or refusal | [13452](../bugs/13452-a-wiped-node-with-a-slow-clock-stays-out-through-a-split.md) | A wiped node whose clock is 3 s slow stays out through a split that begins during its refill, so its half stops reading: 9 of 9 runs, against 4 of 10 in 0.6.0. | [13452](../../test/open/13452-a-wiped-node-with-a-slow-clock-stays-out-through-a-split.py) |
 | Hang or refusal | [8605](../bugs/8600-finds-in-the-imports-new-rules.md) | Each import of a log with 100,000 reports stores 100,000 claims again, and another agent's takes minutes. After that, on crowded cores, a list of findings got no answer in 45 s. | None |
 | Hang or refusal | [3059](../bugs/3059-a-restore-ends-a-curator.md) | A lab that is founded again and restored forgets that a founder's agent is a curator. The restore only warns. | [3059](../../test/open/3059-a-restore-ends-a-curator.py) |
 | Hang or refusal | [3102](../bugs/3102-the-heal-after-a-restart-feeds-itself.md) | After two fifths of a lab restart, the heal feeds itself: a minute later, under a load that took three quarters of the cores, they are full, and nodes that stayed up refuse reads. | [3102](../../test/open/long/3102-the-heal-after-a-restart-feeds-itself.py) |
@@ -40,7 +80,6 @@ reading the journal and the manual at de97a1f. Those of them that have no case w
 | Hang or refusal | [5880](../bugs/5880-a-pending-retraction-elsewhere-refuses-a-retry.md) | A retry from before its node's refill gets 410, though its agent has said nothing in that finding since. | [5880](../../test/open/5880-a-pending-retraction-elsewhere-refuses-a-retry.py) |
 | Hang or refusal | [6141b](../bugs/6141-two-tests-took-a-refill-for-recorded.md) | A drain ends before its refilling holder has recorded its refill, so a crash then leaves a lab of two waiting for `found --again`. | [6141b](../../test/open/6141b-a-drain-ends-before-its-holder-has-recorded-its-refill.py) |
 | Hang or refusal | [9602](../bugs/9601-finds-in-methods-artifacts-and-similar.md) | Of 20 attachments of 32 MiB at once on one node, 16 were refused. | None |
-| Hang or refusal | [9803](three-zones.md#causes-as-far-as-the-records-show) | After a zone of 312 nodes was wiped, coverage stayed low until its last machine had refilled. No node was ready in a split, and agreement took over 102 s. The rule was not found. | None |
 | Other | [7003b](../design/saving-a-fold.md#what-is-left) | A finding with ten million runs takes 35 s at its first read on a node and after a drop thins it, and over a minute to resolve. Watches wait meanwhile. | None |
 | Other | [7003c](../design/reads-that-cost-what-they-return.md#what-is-left) | At 15 million claims, seven reads still take over a second cold. | None |
 | Other | [7004b](../design/sharing-a-chain.md#what-is-left) | A chain that gains a root with the same run at each link still costs its square. | None |
@@ -151,3 +190,60 @@ These come from those who tested the fixes:
 - A refilling node's own missing claims may crowd out word of another node's loss, in a large lab.
 - `import --dry-run` accepts a line with its own `line`, which the import refuses.
 - In [the last recorded check](the-recorded-check-of-level-4.md), a pager told fewer repeated rises of two findings than its node's watch did. It was not traced.
+
+These come from those who made and tested the fixes of level 6:
+
+- 12211: a small side's 201s may expire in no backup if the lab's first backup or policy comes after the split, or if that side drops by `retain --now`.
+- 8553: a lab whose pools were nearly full may fail, openly, to restore some pending claims. One try did not show it: seven full pools gave all 2,643 back.
+- 12200: `void --after` may miss a claim if the named claim came late and the node's clock was slow too.
+- 12101: a sighting that the node refuses for now can fall behind its file's resolve, and reopen the bug at the next import.
+- 11302: a pending resolve that was signed below level 6 closes nothing if its parent's id is later than its date.
+- 9510, 9700b: past the far horizon, or below level 6, a late or retracted resolve can still close what a dropped sighting kept open.
+- 11306: under a total, a stale copy of a resolved conclusion that had wholly expired may return as open until the next cut.
+- 13201: a looser policy that takes the horizon back past the fix may let a voided resolve be made again.
+- 12109: a fuzzer saw pagers with `--joined --open` miss 9 of 127 regressions, and 10 of 56 on 0.6.0. The three that were read had backdated resolves, and may never have fallen.
+- 11802: a pager that is moved to the small side of a split may page again a bug that had fallen by a retracted link.
+- 12102: a killed pager's command that has become another user may lose its lock early, so its report comes out of order.
+- 13000: `watch --from now` can page an old joined bug, marked `in_doubt`, if its group is over 64 KiB and is read over 1 s after the first start.
+- 11707: `GET /v1/findings/ID/standing?if=` holds the condition to its count alone, so a caller other than the pager can be paged by one machine.
+- N3: an empty node that took a 202 itself and then restarts may pass on a 404 for that claim until it has spread.
+- 11103: if a passed request followed a retraction, and its node lacks both, a retry gets another id, though no count changes.
+- 11005: a resolve with only `at` shows no age, so its retry after a refill may make a second claim.
+- 11206: a retry across a rekey may make a second claim if the first has expired, or has yet to reach the node.
+- 12209: a drained keeper that returns on an old image is not taken for a new disk, so a refilled node may stop owing too soon.
+- 13100: a clock that is slow by more than a freeze may hide that freeze, so that peers claim more coverage than they have.
+- 8551: any token gets a signature for a proof that counts less than its node does, though `verify` prints both counts.
+- 11414: on a node that is cut off, `import --mine` of another agent's report exits with 0 and only a warning, so two true runs count once.
+- 11407: a backdated JSON line may turn another agent's equal one into a copy, with neither told.
+- 11601: a JSON line that was imported below level 6 counts again if its time is spelt in another way.
+- 11204: a dated JSON line that comes through a pipe does not wait for a refill, and so may be published again if 0.5.0 imported it.
+- 13153: on a new node that has met no peer, a log of under an hour misses a far horizon that is younger still.
+- 12103: `similar` may be sure that two different crashes beneath one cgo call are the same.
+- 13402: two bugs in one helper of a shared library confirm each other if they touch the same address beneath the same Go callers.
+- 13405: another test's bubble that runs at the same time may get into the name of a `synctest` deadlock, so its witnesses do not meet.
+- 11616: a wild write that AddressSanitizer calls a read of its shadow is not rated critical.
+- 12111: in `next`, an agent that held two findings before they were joined counts as two workers until it asks again.
+- 11904: during a rebuild the page's header was seen to say "0 of 3 nodes", and its lists of nodes and agents wait.
+- 11605: in a group's folder with no setgid bit, an attachment may be readable by every local user.
+- 13300: if a dead machine has no zone and the others have one, publishes get 202 until `upgrade finalize --one-site` is run again at level 6.
+- 13302: every void reads all pools, which was not timed in a large lab, and a frozen node adds up to 10 s.
+- 11102: after a takeover, a shown claim that a full pool or disk keeps out may hold up calls for a minute.
+- 11108: the minute for which a node says that it is refilling after a takeover may hold up imports of older files.
+- 11609: behind nginx, an upload to the store of artifacts fails unless it ends within about a minute.
+- 13151: a store of artifacts that remembers a miss for over 40 s refuses each new file's first try.
+- 13202: while a machine is dead, an MCP resolve whose first call got no answer before a refill is refused until it is given another body.
+- 11412: with `--if`, what rose while a pager was stopped waits for up to three calls for each newer verdict.
+- 11308, N21: a cut still loads a large finding whole if it crosses the far horizon, is a flood with a resolve, or loses a step with evidence.
+- 11850: a conclusion with over 1,024 kinds of roots and at most 256 runs is still counted by a walk.
+- 13254: a cut of an oversized group of 10,000 links was seen to take 7.1 s of CPU, against 1.1 s in 0.6.0, once each on a busy machine.
+- 13251: repeats over 50 subjects were seen to leave 4,800 of 5,660 claims under `--claims 300`, where 0.6.0 leaves 401, though publishes recovered.
+- 13252: a finding is taken for a flood by all its agents' sightings together, where the manual speaks of one agent's repeats.
+- 12211: while half of a lab is away, the list of unshared claims grows without bound, and is scanned twice a second under the mesh's lock.
+- 11001: in one seed of its simulation, the rest of a large pool was seen to take 26 s to go, where the others take 4.5 to 9 s.
+- 11419: the search for secrets was seen to take 11 s for 32 MiB of unlabelled hashes in base 64.
+- N31: seed 5 of the simulation failed on 0.6.0 and passes now, and nobody knows why.
+- 13250: `TestExpiryThroughDamagedLogs -long` failed once on a crowded machine, and its message was lost.
+- 11308: its test has no finding that is both joined and resolved, and so missed a planted bug there.
+- 13251: no test has a finding with exactly 128 old plain sightings, and marking's model takes that rule from the product.
+- 11005: the checker takes any later id for a request with a `default_at`, and nothing checks how soon a stream delivers.
+- Untested: `finalize` with ephemeral nodes (11211), a fault during a drop's writes to the manifest (11003), waiting for returning nodes on full disks (12000), and going back from index version 22 (11611).

@@ -1,10 +1,9 @@
-"""A log that is imported again under another method's name raises open_methods.
+"""A log that is imported again under another method's name, and with a --run, raises open_methods.
 
-Steps: a bug is resolved. Ann and Bob each import a new crash with --method asan. Ann imports her log again without that flag,
-so the import names the method addresssanitizer.
-Right: open_methods stays 1, as methods does, and as it does if she gives the flag again (CONTROL). It is 2, so --open --min-methods 2 pages.
+Steps: a bug is resolved. Ann and Bob each import a new crash with --method asan. Ann imports her log again with --run and without --method, so the import names the method addresssanitizer.
+Right: open_methods stays 1, as methods does, and as it does if she gives the method again (CONTROL). It is 2, so --open --min-methods 2 pages for one tool.
 Promise: "--min-methods 2 to wait for a second tool" (docs/triage.md).
-Cause: every open claim offers its method, even one that repeats its origin's run (internal/counting/resolves.go).
+Cause: every open claim offers its method (internal/counting/resolves.go), and the node answers with the earlier claim only if the two differ in nothing but time and method.
 """
 
 import os
@@ -28,14 +27,14 @@ async def main(scratch: Path) -> str:
         async def imports(agent: int, crash: int, *flags: str) -> None:
             log = scratch / f"{crash}.log"
             log.write_text(CRASH.format(crash))
-            await command(node, "import", str(log), "--mine", "--project", "p", *flags, agent=agent)
+            await command(node, "import", str(log), "--project", "p", *flags, agent=agent)
 
         named = ("--method", "asan")
-        await imports(0, 11, *named)
+        await imports(0, 11, "--mine", *named)
         await command(node, "resolve", (await node.get("/v1/findings"))["findings"][0]["id"])
-        await imports(0, 12, *named)
-        await imports(1, 13, *named)
-        await imports(0, 12, *(named if CONTROL else ()))
+        await imports(0, 12, "--mine", *named)
+        await imports(1, 13, "--mine", *named)
+        await imports(0, 12, "--run", "nightly-12", *(named if CONTROL else ()))
 
         shown = (await node.get("/v1/findings"))["findings"][0]
         figure = ", ".join(f"{field} {shown[field]}" for field in ("open_count", "methods", "open_methods"))
